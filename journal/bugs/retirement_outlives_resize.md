@@ -15,6 +15,10 @@ A whole group stays retired. Steps that come with an export's record change noth
 | End it when a job of the new size first reads | Not built. The steps before that would be freed unread |
 | **End it at the change** | Chosen. The worst that it does is hold steps, which `sluice status` shows |
 
-**Cost.** A rank that is to stay away must be retired again, also after a declaration that was aborted. An archive in parts relies on retirements, so it renews them when a step has another size, or when the stream's record lacks them.
+A group that unsubscribed and was then declared came back with its old size on record, so a retirement outlived its next change. The record of a group that has left is now kept up too.
+
+**Cost.** A rank that is to stay away must be retired again, also after a declaration that was aborted or rewound. An archive in parts relies on retirements, so it renews them when a step has another size, or when the stream's record lacks them.
+
+An export of 0.5.0 has only a group's largest size. So if the group had shrunk, the first step after the import ends its ranks' retirements. An upgrade in place keeps them.
 
 **Tests.** `test_retirement_outlives_resize.py`, `GroupRanks.InAnyOrderARankIsRetiredOnlyUntilTheSizeChanges`, and `test_parts_release_for_a_group_whose_size_changes`.

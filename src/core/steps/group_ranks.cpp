@@ -74,6 +74,10 @@ void NoteLatestRanks(Stream& stream, const std::string& group, std::uint32_t ran
     retired.erase(retired.lower_bound({group, 0}), retired.upper_bound({group, kMaxRanks}));
   }
   if (is_noted) noted->second.latest_ranks = ranks;
+  // It is about to return with that record.
+  if (const auto left = stream.news.leavers.find(group); left != stream.news.leavers.end()) {
+    left->second.latest_ranks = ranks;
+  }
 }
 
 void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t ranks) {

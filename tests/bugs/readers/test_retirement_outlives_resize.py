@@ -63,3 +63,17 @@ def test_old_rank_takes_news_of_rewind(lab: Lab) -> None:
     restarted = client.reader("s", "g", 0, ranks=1, timeout=0)
     expect(isinstance(error_of(restarted.next), RewoundError), f"only the old rank got {told}")
     expect(all(isinstance(error, ConflictError) for error in told), told)
+
+
+def test_retirement_outlives_resize_of_returned_group(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    client = cluster.connect()
+    client.subscribe("s", "g", ranks=1)
+    with client.writer("s") as model:
+        put(model, 0, consumers={})
+        client.reader("s", "g", ranks=1).next().release()
+        client.unsubscribe("s", "g")
+        put(model, 1, consumers={"g": 2})
+        client.retire("s", "g", 0)
+        put(model, 2, consumers={"g": 1})
+    expect(2 in cluster.steps(), cluster.steps())
