@@ -20,6 +20,10 @@ While a writer is in `MPI_Finalize`, a thread asks for the flag, and ends the st
 **Left.** With such a reader the stream ends as before. The reader must end before the exit code exists, and nothing tells a rank that has a turn to come from one that has none.
 A separate MPI job of readers that does not use the plugin counts as such a reader, since the library calls no MPI. So does the record after one has left.
 
+**A hang that the fix brought.** An observer that opened steps by number never said so. A reader that began before the stream existed said so again only after its first step, which it may never get.
+Either then waited for an end that waited for it. One that has had no step now repeats it while it waits, after 1 s at first and after 30 s at last. An observer says it only when it has to wait,
+so the plugin's other ranks and the dataset view, which open steps that are there, do not count. A flag in every open would need no repeats, but a new field and a new answer in the protocol.
+
 **Cost.** A rank that waits in its job for an outside reader's end now needs `EndOfStream=Close`, as a whole job already did. A reader that has MPI sends one more command.
 
-**Tests.** `test_adios2_part_of_job_ends_stream`, `test_adios2_part_of_job_fails_after_finalize`, and `test_a_stream_ends_for_a_reader_that_*`.
+**Tests.** `test_adios2_part_of_job_ends_stream`, `test_adios2_part_of_job_fails_after_finalize`, `test_reader_without_a_step_hangs_finalize`, and `test_a_stream_ends_for_a_reader_that_*`.

@@ -125,6 +125,11 @@ Steps<std::size_t> Reading::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>
   std::vector<std::optional<Peek>> peeks(readers.size());
   const io::Lifetime listening;
   for (;;) {
+    for (const ReaderPtr& reader : readers) {
+      if (!reader->IsDueToTell(loop_.Now())) continue;
+      const Status told = co_await TellOfJob(tries, *reader);
+      if (!told) co_return Fail(told.error());
+    }
     const auto has_news = std::ranges::find_if(readers, [](const ReaderPtr& one) {
       return one->rewind->offered() || one->reads.lacked();
     });
@@ -140,8 +145,9 @@ Steps<std::size_t> Reading::PeekAtAll(Tries& tries, const std::vector<ReaderPtr>
       };
       wire::Open peek = PeekOf(*readers[*due], liaison_.id(), has_a_step, now);
       peek.waited = tries.Spent();
-      peeks[*due].emplace(gateway_, waits ? tries.Left() : Timeout(), std::move(peek),
-                          listening.Guard(on_reply));
+      const Timeout patience =
+          waits ? readers[*due]->PatienceOf(tries.Left(), tries.Spent()) : Timeout();
+      peeks[*due].emplace(gateway_, patience, std::move(peek), listening.Guard(on_reply));
     }
     if (std::optional<Result<std::size_t>> found = verdict()) co_return *std::move(found);
     woken = {};

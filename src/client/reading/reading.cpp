@@ -28,6 +28,9 @@ wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Li
   return {news.stream, news.heard.epoch, confirm, life};
 }
 
+// Thousands of ranks may wait hours for their first step, and each telling is a command.
+Timeout BoundedPause(Timeout pause) { return std::clamp<Timeout>(pause, 1s, 30s); }
+
 bool WatchesMarks(const ReaderState& reader) { return !reader.is_worker() && !reader.of_script; }
 
 // The marks of another attempt or era may have the numbers of other steps.
@@ -208,6 +211,19 @@ bool ReaderState::HoldsAStep() const {
                              [](const OpenedAt& at) { return at.counts() && !at.dropped; });
 }
 
+bool ReaderState::IsDueToTell(Instant now) const {
+  return must_tell_of_job && (schema || now >= tells_again_at);
+}
+
+Timeout ReaderState::PatienceOf(Timeout left, Timeout spent) const {
+  return must_tell_of_job ? std::min(left, BoundedPause(spent)) : left;
+}
+
+void ReaderState::NoteTold(Instant now) {
+  telling_pause = BoundedPause(2 * telling_pause);
+  tells_again_at = now + telling_pause;
+}
+
 void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   if (next) open.next_after = OwnSteps();
   if (is_worker()) {
@@ -259,6 +275,7 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
   if (outcome) reader.gaps_told = outcome->gaps_told;
   if (outcome && (is_new || outcome->epoch != resume.epoch)) reader.reads.Inherit(outcome->read);
   if (outcome && !reader.heard) {
+    reader.NoteTold(loop_.Now());
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
@@ -269,9 +286,13 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
 Steps<void> Reading::TellOfJob(Tries& tries, ReaderState& reader) {
   const wire::StreamCommand resume{reader.stream, liaison_.met().LastEpochOf(reader.stream),
                                    wire::Resume{.consumer = {}, .in_mpi_job = true}};
+  const bool is_last = reader.schema != nullptr;
   auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
-  co_return outcome.map([&](const auto&) { reader.must_tell_of_job = !reader.schema; });
+  co_return outcome.map([&](const auto&) {
+    if (is_last) reader.must_tell_of_job = false;
+    reader.NoteTold(loop_.Now());
+  });
 }
 
 Steps<void> Reading::Confirm(Tries& tries, ReaderState& reader) {
@@ -367,7 +388,7 @@ Steps<void> Reading::PrepareToOpen(Tries& tries, ReaderState& reader) {
     const Result<wire::Outcome> resumed = co_await Resume(tries, reader);
     if (!resumed) co_return Fail(resumed.error());
   }
-  if (reader.must_tell_of_job && reader.schema) {
+  if (reader.IsDueToTell(loop_.Now())) {
     const Status told = co_await TellOfJob(tries, reader);
     if (!told) co_return told;
   }
@@ -394,7 +415,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
     open.waited = tries.Spent();
     withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
     const std::uint64_t gaps_told = reader->gaps_told;
-    auto asked = liaison_.Ask<wire::Opened>(tries.Left(), open);
+    auto asked = liaison_.Ask<wire::Opened>(reader->PatienceOf(tries.Left(), tries.Spent()), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
       unanswered = unanswered || answer.error().code == Code::kUnavailable;
@@ -414,6 +435,10 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
         const Result<wire::Outcome> withdrawn = co_await withdrawing;
         if (!withdrawn && IsRetryable(withdrawn.error().code)) co_return Fail(withdrawn.error());
         open.pin.token = liaison_.Draw<Token>();
+      }
+      if (again && reader->IsDueToTell(loop_.Now())) {
+        const Status told = co_await TellOfJob(tries, *reader);
+        if (!told) co_return Fail(told.error());
       }
       if (again) continue;
       if (answer.error().code == Code::kDataLost) {
@@ -476,19 +501,25 @@ io::Signal<bool> Reading::NoteDelivered(const Tries& tries, const wire::Open& op
 Steps<StepPtr> Reading::Observe(Tries& tries, ReaderPtr observer, std::optional<Step> step,
                                 bool unseen) {
   tries.Concern(observer->stream, step);
-  // One that has had no step may wait for the end too.
-  if (observer->must_tell_of_job && !step) {
-    const Status told = co_await TellOfJob(tries, *observer);
-    if (!told) co_return Fail(told.error());
-  }
   auto opened = std::make_shared<StepState>(
       StepState{.reader = observer, .schema = observer->schema, .pinned = false});
   const wire::Observe observe{observer->stream, step,
                               unseen ? observer->newest_observed : std::nullopt,
                               opened->schema ? opened->schema->digest() : Digest{}, observer->life};
-  auto asked = liaison_.Insist<wire::Opened>(tries, observe);
-  Result<wire::Opened> answer = co_await asked;
-  if (!answer) co_return Fail(answer.error());
+  Result<wire::Opened> answer;
+  for (;;) {
+    const Timeout patience = observer->PatienceOf(tries.Left(), tries.Spent());
+    auto asked = liaison_.Ask<wire::Opened>(patience, observe);
+    answer = co_await asked;
+    if (answer) break;
+    // Only one that has to wait may be waiting for the end.
+    if (answer.error().code == Code::kNotYet && observer->IsDueToTell(loop_.Now())) {
+      const Status told = co_await TellOfJob(tries, *observer);
+      if (!told) co_return Fail(told.error());
+    }
+    const bool again = co_await tries.Retry(answer.error());
+    if (!again) co_return Fail(answer.error());
+  }
   opened->epoch = answer->epoch;
   if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
   auto& newest = observer->newest_observed;

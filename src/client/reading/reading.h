@@ -92,7 +92,8 @@ class Reading {
   Status Describe(StepState& step, wire::Opened& opened);
   // Confirms the news that the consumer has taken from its other readers.
   Steps<void> ConfirmForOthers(Tries& tries, const ReaderState& reader);
-  // Only a stream that has had a step is sure to have a record, and so to remember it.
+  // Only a stream that has had a step is sure to have a record, and so to remember it. A reader
+  // may never get one, so it repeats this while it waits.
   Steps<void> TellOfJob(Tries& tries, ReaderState& reader);
   // Finds where the consumer left off, for a new reader or one that has met a salvage.
   Steps<wire::Outcome> Resume(Tries& tries, ReaderState& reader);

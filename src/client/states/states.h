@@ -150,12 +150,18 @@ struct ReaderState {
   bool of_script = false;         // Its rank has a new reader for each call.
   std::uint64_t archive = 0;      // See core/streams/releasers.h.
   bool must_tell_of_job = false;  // See core::Resume. Until a stream that has steps has heard.
+  Instant tells_again_at{};       // While it has had no step,
+  Timeout telling_pause{};        // ever more seldom.
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
   // The steps that it has opened, and may still release.
   [[nodiscard]] std::set<Step> OwnSteps() const;
   [[nodiscard]] bool HoldsAStep() const;
+  [[nodiscard]] bool IsDueToTell(Instant now) const;
+  // How much of the time that a call has `left` it may wait, before it looks whether it is.
+  [[nodiscard]] Timeout PatienceOf(Timeout left, Timeout spent) const;
+  void NoteTold(Instant now);
   // Adds what decides which step the gateway gives.
   void Inform(wire::Open& open, bool next, Instant now) const;
 };

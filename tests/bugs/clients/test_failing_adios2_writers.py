@@ -3,7 +3,7 @@
 import pytest
 
 from lab import Lab, eventually, expect, wait_until
-from lab.adios import Paused, adios, throws
+from lab.adios import PLUGIN, PREFIX, Paused, adios, throws
 
 OUTPUT = "write s; begin; put t 1 0 7; end; close"
 
@@ -88,3 +88,38 @@ def test_adios2_first_close_ends_reader(lab: Lab, trigger: bool) -> None:
     assert not cluster.status()["streams"][0]["closed"]
     assert model.finish() == []
     expect(reader.finish() == ["0", "1", "end"], "the reader ended before the second output")
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "client.observer('s', timeout=None).open(1)",
+        "client.reader('s', 'adios2', timeout=None).open(1)",
+        "client.reader('s', 'other', timeout=None).next()",
+        "client.any_of([client.reader('s', 'other')], timeout=None).next()",
+        "poll(client.reader('s', 'other', timeout=0))",
+    ],
+    ids=["observer", "numbered", "next", "any", "poll"],
+)
+def test_reader_without_a_step_hangs_finalize(lab: Lab, wait: str) -> None:
+    """It has MPI, so it may be the rank that the writer waits for. It began before the stream."""
+    if not (PLUGIN / "adios2_calls").exists():
+        pytest.skip("the ADIOS2 plugin is not built")
+    cluster = lab.up()
+    reader = lab.rank(f"""
+        import contextlib, ctypes, threading
+        ctypes.CDLL("{PREFIX}/lib/libmpi.so")
+        def poll(reader):
+            while True:
+                with contextlib.suppress(sluice.errors.NotYetError):
+                    return reader.next()
+                time.sleep(0.05)
+        threading.Timer(0.2, print).start()
+        print(error_of(lambda: {wait}))
+    """)
+    job = Paused(f"split 1; {on(1, OUTPUT)} pause", 2)
+    assert eventually(lambda: cluster.steps() == [0])
+    expect(eventually(lambda: reader.poll() is not None), "the reader still waits")
+    said = reader.stdout.read()
+    expect(b"the stream was closed" in said, said)
+    assert job.finish() == []
