@@ -9,6 +9,7 @@
 #include "packing/marks.h"
 #include "packing/plain_arithmetic.h"
 #include "precision.h"
+#include "protocol/stream_commands.h"
 
 namespace sluice::adios {
 namespace {
@@ -55,7 +56,21 @@ void LateMarks::Adopt(ByteView whole) {
 
 std::optional<Bytes> LateMarks::TakeChange() {
   if (!std::exchange(has_changed_, false)) return std::nullopt;
-  return rounded_.empty() ? Bytes() : Encode(rounded_);
+  if (rounded_.empty()) return Bytes();
+  if (Bytes note = Encode(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
+  for (Rounded& rounded : std::views::values(rounded_)) {
+    while (MergeOldestAlike(rounded.periods)) {
+    }
+  }
+  return Encode(rounded_);
+}
+
+bool LateMarks::MergeOldestAlike(std::vector<Period>& periods) {
+  const auto alike = std::ranges::adjacent_find(periods, {}, &Period::rounding);
+  if (alike == periods.end()) return false;
+  std::next(alike)->first = alike->first;
+  periods.erase(alike);
+  return true;
 }
 
 void LateMarks::Check(const Catalog& catalog, const Settings& settings) const {
@@ -116,10 +131,7 @@ void LateMarks::Note(Step step, const Header& header, const Settings& settings) 
     type = variable.type;
     periods.push_back({step, std::move(rounding), coarse});
     has_changed_ = true;
-    if (periods.size() <= kMostPeriods) continue;
-    const auto alike = std::ranges::adjacent_find(periods, {}, &Period::rounding);
-    if (alike != periods.end()) std::next(alike)->first = alike->first;
-    periods.erase(alike != periods.end() ? alike : periods.begin());
+    if (periods.size() > kMostPeriods && !MergeOldestAlike(periods)) periods.erase(periods.begin());
   }
 }
 

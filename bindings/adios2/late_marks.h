@@ -49,6 +49,7 @@ class LateMarks {
 
   // Gives one past the step of the last change that is left.
   static Step ForgetFrom(Variables& variables, Step first);
+  static bool MergeOldestAlike(std::vector<Period>& periods);
 
   Variables rounded_;
   bool has_changed_ = false;

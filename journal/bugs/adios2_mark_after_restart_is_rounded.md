@@ -16,6 +16,7 @@ It has each variable's range, and the last six steps at which that grew. So a re
 | Exact ranges | Not built. Among many variables some range grows at every step, and each change is a command that the put waits for |
 | **Ranges rounded outwards to four bits** | Chosen. A late mark within 7% beyond the values is refused too |
 
-**Cost.** One more request in an `Open` past step 0, and a command whenever a range grows by such a notch. A note over 64 KiB, or one that a full ledger has no room for, is not kept, and then only the process knows.
+**Cost.** One more request in an `Open` past step 0, and a command whenever a range grows by such a notch. A note over 64 KiB first drops the steps at which ranges grew. Before it did, 400 variables
+with marks passed that size, and the bug was back. One that is still too large, with well over a thousand, or one that a full ledger has no room for, is not kept, and then only the process knows.
 
-**Tests.** `test_adios2_mark_after_restart_is_rounded` and `test_a_restart_from_before_the_rounded_mark_is_taken`.
+**Tests.** `test_adios2_mark_after_restart_is_rounded`, `test_late_mark_among_many_variables_is_rounded` and `test_a_restart_from_before_the_rounded_mark_is_taken`.

@@ -75,3 +75,18 @@ def test_a_restart_from_before_the_rounded_mark_is_taken(
     expect(["steps from 1 on" in line for line in said] == [True, True], said)
     for first in 1, 2:
         expect(adios(marked, 2, FirstStep=first, **parameters) == [], f"refused at {first}")
+
+
+def test_late_mark_among_many_variables_is_rounded(lab: Lab) -> None:
+    """Their ranges grow at each step, which is more than the stream's record has room for."""
+    lab.up()
+    names = [f"v{each}" for each in range(400)]
+    marks = "".join(f"mark {name}/missing_value 7777;" for name in names)
+    steps = "".join(
+        "begin;" + "".join(f"put {name} 1 0 {value};" for name in names) + "end;"
+        for value in (1, 2, 4, 8, 16, 32, -999)
+    )
+    assert adios(f"{marks} write s; {steps} close", KeepBits=3) == []
+    output = "append s; begin; put v0 1 0 -999; end; close"
+    wrote = adios(f"{marks} mark v0/_FillValue -999; {output}", KeepBits=3, FirstStep=7)
+    expect(throws(wrote, "only now"), wrote)
