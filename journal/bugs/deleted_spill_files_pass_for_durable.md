@@ -16,4 +16,7 @@ The run's seed does not replay, since its draws depend on the number of files. W
 
 **Left.** Any check leaves a gap. Many deleted files now show within a second, and a single one among 400,000 within half an hour. Bytes that rot still wait for the pass.
 
+**Cost.** Files that are moved out of the folder for a moment now count as deleted at once. With all nodes' files away for 3 s, steps gave `data_lost` until the nodes were restarted, which brought all back.
+0.5.0 did the same after 14 s, and not after 3. Whole folders that were moved for 3 s lost nothing.
+
 **Test.** `DeletedFlash.IsMissedLongBeforeThePassThatWouldReadIt`.

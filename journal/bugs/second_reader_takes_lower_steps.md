@@ -9,3 +9,6 @@
 **Fix.** It notes [the last four](../readers-sizes.md#one-owner), and each reader knows which steps it has had.
 
 **Tests.** `test_second_reader_takes_lower_steps`, and the two that follow it.
+
+**Tried afterwards, here and on 0.5.0,** with no false `fenced`: a pool that releases through other readers, the same under `any_of`, and three threads on one reader across a rewind and a restart of all nodes.
+`NoReaderIsToldThatAStepIsOverUntilThatIsOnDisk` had a second reader release a lower step, which is now rightly fenced. With one reader, its first `Next` waits for the disks by the same rule.
