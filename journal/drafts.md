@@ -45,10 +45,12 @@ An add of a fixed array is not buffered, since the writer keeps those pieces on 
 A model check on real nodes drew drafts and started puts of boxes, lists, strides, and converted, fixed and shared arrays. It gave them timeouts
 from 0 ms, cancelled and dropped them, and overwrote each array as soon as its call returned. In 523 streams, 316 of them while nodes were killed and paused,
 no seal passed a missing piece and no value was wrong. Threads, Ctrl-C, forks, rewinds, aborts and lists that overlap were tried one by one.
+Four threads then raced adds, started puts, seals and drops under the sanitizers, which reported nothing.
 
 | Found | Cause | Now |
 |---|---|---|
 | Once a buffered add had failed and its draft was dropped, the writer could never close, and the buffer was never freed | The draft held the buffer, whose copy of the call held the draft | The copy does not hold it, and a close asks only the draft |
+| One thread's large add with a buffer and another's seal both succeeded, and the step lacked the add | The seal reached the loop between the add's check and its put, and the add returned once it was copied | The loop checks the add again |
 | In Python, readers were not told of a writer whose `with` block had raised, while a variable held one of its drafts | The draft kept the writer alive, with its lease | The block drops its drafts, as it does its started puts |
 | `drop` raised in a forked child | It checked the process, as calls do | It only lets go |
 | [A restart that adds its fixed arrays one by one](bugs/restart_adds_fixed_arrays_singly.md) gets `conflict` | | Open |

@@ -35,13 +35,21 @@ std::uint64_t DraftState::Held::cost() const {
   return bytes.size() + kBytesOfEachPart * std::max<std::size_t>(call.contents->parts.size(), 1);
 }
 
+Status DraftState::CheckTakesMore() const {
+  if (has_ended()) return Fail(WhyEnded());
+  if (!sealed_ && seals_running_ == 0) return {};
+  return Fail(Code::kInvalidArgument, "the draft of step {} {}, and takes no more", step_,
+              sealed_ ? "has sealed" : "is sealing");
+}
+
+Status DraftState::TakesMore() const {
+  const std::scoped_lock lock(mutex_);
+  return CheckTakesMore();
+}
+
 Result<DraftState::Next> DraftState::Hold(std::vector<Source>& pieces) {
   const std::scoped_lock lock(mutex_);
-  if (has_ended()) return Fail(WhyEnded());
-  if (sealed_ || seals_running_ > 0) {
-    return Fail(Code::kInvalidArgument, "the draft of step {} {}, and takes no more", step_,
-                sealed_ ? "has sealed" : "is sealing");
-  }
+  if (Status takes = CheckTakesMore(); !takes) return Fail(std::move(takes.error()));
   active_ = true;
   Result<Next> next = TryToHold(pieces);
   if (!next) end_ = next.error();

@@ -38,6 +38,8 @@ class DraftState {
   void End(Error why);
   void Drop() noexcept;
   [[nodiscard]] Status Standing() const;
+  // It stands, and has neither sealed nor begun to.
+  [[nodiscard]] Status TakesMore() const;
   [[nodiscard]] bool sealed() const;
   // Whether a seal from elsewhere would leave something out.
   [[nodiscard]] bool IsUnsettled() const;
@@ -75,7 +77,8 @@ class DraftState {
 
   [[nodiscard]] Result<Next> TryToHold(std::vector<Source>& pieces);
   void Append(Held held);
-  // These two need the lock.
+  // These three need the lock.
+  [[nodiscard]] Status CheckTakesMore() const;
   [[nodiscard]] bool has_ended() const { return end_ || dropped_; }
   [[nodiscard]] Error WhyEnded() const;
 

@@ -48,7 +48,8 @@ Steps<void> Writing::PutToDraft(Tries& tries, WriterPtr writer, PutCall call) {
   const bool seals = call.seal;
   Enrol(*writer, draft);
   tries.Concern(writer->stream, call.step);
-  if (Status stands = draft->Standing(); !stands) co_return stands;
+  // Another thread's seal may have overtaken an add, which would succeed once it was copied.
+  if (Status may = seals ? draft->Standing() : draft->TakesMore(); !may) co_return may;
   DraftCall running(call);
   auto putting = Put(tries, writer, std::move(call));
   const Status put = co_await putting;

@@ -167,5 +167,20 @@ TEST_F(Batches, ADroppedDraftsBufferedAddHoldsNeitherItsWriterNorMemory) {
   EXPECT_TRUE(buffer.expired());
 }
 
+TEST_F(Batches, AnAddThatASealHasOvertakenFailsBeforeItIsCopied) {
+  const auto draft = std::make_shared<client::DraftState>(0, 0, schema_);
+  const std::vector<std::uint8_t> values(kCells);
+  client::PutCall add = client::DraftState::CallOf(
+      draft, {{"v0", {{0}, {kCells}}, DType::kUint8, values.data()}}, false);
+  add.buffer = std::make_shared<client::PutBuffer>(kMiB);
+  const auto start = [&](const client::PutCall& call) {
+    return user_.Start(User::kPatience, &client::Session::PutToDraft, writer_, call);
+  };
+  const Call<void> seal = start(client::DraftState::CallOf(draft, {}, true));
+  EXPECT_FALSE(user_.Wait(start(add)));
+  EXPECT_FALSE(add.buffer->copied());
+  test::Must(user_.Wait(seal));
+}
+
 }  // namespace
 }  // namespace sluice::sim
