@@ -64,10 +64,10 @@ class History:
         logs: dict[str, list[Event]] = {name: [] for name in self.exit_codes}
         for call in sorted(self.calls.values(), key=lambda call: float(call["at"])):
             machine = int(call["who"] in CONSUMERS)
-            logs[call["who"]].append(call | {"ns": ns(machine, call["at"])})
+            logs[call["who"]].append(call | {"type": "invoke", "ns": ns(machine, call["at"])})
             if call["code"] != "no_answer":
                 answer = {"code": call["code"], "ns": ns(machine, call["at"] + call["took"])}
-                logs[call["who"]].append(answer)
+                logs[call["who"]].append(answer | {"type": "return"})
         return Record(machines, logs)
 
     def _machine_log(self, machine: int) -> list[Event]:

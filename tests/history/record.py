@@ -47,6 +47,7 @@ class Stream:
     observed: bool = False  # An observer reads beside the consumers.
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
+    piecewise: bool = False  # Each put is of one array, and a step's puts are often made at once.
     subscribers: int = 0  # So many groups join and leave. They and the model are a process each.
     workers: int = 0  # So many processes share its steps.
     coupled: bool = False  # One process writes and reads short streams, three at a time.
@@ -149,10 +150,12 @@ def spans_of(ends: Iterable[Event]) -> list[tuple[float, float]]:
 
 
 def pair_calls(process: Process, events: list[Event]) -> Iterator[Call]:
-    """A process makes one call at a time, so invocations and returns alternate."""
-    for index in range(0, len(events), 2):
-        invoke, *rest = events[index : index + 2]
-        answer = rest[0] if rest else {"code": NO_ANSWER, "ns": inf}
+    """A process records its calls' returns in the order of their invocations."""
+    answers = (event for event in events if event["type"] == "return")
+    for index, invoke in enumerate(events):
+        if invoke["type"] != "invoke":
+            continue
+        answer: Event = next(answers, {"code": NO_ANSWER, "ns": inf})
         times = moment_of(invoke, process.machine), moment_of(answer, process.machine)
         yield Call(process, index + 1, invoke["op"], answer["code"], *times, answer | invoke)
 

@@ -26,7 +26,7 @@ class Restarts(unittest.TestCase):
         log: list[Event] = []
         for ns, event in enumerate(self.events.values()):
             if "op" in event:
-                log += [event | {"ns": ns}] * 2
+                log += [event | {"ns": ns, "type": kind} for kind in ("invoke", "return")]
             else:
                 machine.append(event | {"ns": ns})
         return list(restarts_lose_nothing_in_silence(Record({0: machine}, {"r": log})))

@@ -81,14 +81,13 @@ STREAMS = (
     Stream("followed", 2, {}, 512 << 10, queue_limit=6, subscribers=4),
     Stream("pooled", 2, {}, 512 << 10, queue_limit=6, workers=3),
     Stream("coupled", 1, {}, 4, coupled=True),
+    Stream("piecewise", 3, TWO_GROUPS, 64 << 10, 4, most_arrays=20, steady_steps=9, piecewise=True),
+    Stream("piecewise-listed", 2, ONE_GROUP, 64 << 10, 4, listed=True, kept=True, piecewise=True),
 )
 SEED_STRIDE = 22  # It stays as it is when streams are added, so that the others' seeds do too.
 DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
-USUAL_STREAMS = [
-    s.name
-    for s in STREAMS
-    if s.name not in {"huge", "wide", "kept", "followed", "pooled", "coupled", *DOOMED_STREAMS}
-]
+_ON_REQUEST = {"huge", "wide", "kept", "followed", "pooled", "coupled", *DOOMED_STREAMS}
+USUAL_STREAMS = [s.name for s in STREAMS if s.name not in _ON_REQUEST and not s.piecewise]
 
 
 def streams(seed: int, names: list[str]) -> list[Stream]:

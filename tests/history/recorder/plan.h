@@ -48,7 +48,8 @@ struct StreamPlan {
   bool mortal = false;             // Producers often die between steps.
   bool listed = false;             // Each array's cells are scattered along one axis.
   bool hoarded = false;            // Steps stay unread until some have left memory.
-  bool kept = false;  // It has `keep_newest`, and a shared array that each put repeats.
+  bool kept = false;       // It has `keep_newest`, and a shared array that each put repeats.
+  bool piecewise = false;  // Each put is of one array, and a step's puts are often made at once.
 };
 
 inline constexpr const char* kSharedArray = "time";

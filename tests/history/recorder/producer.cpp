@@ -1,6 +1,8 @@
 // A producer that is sometimes late, repeats itself, and contradicts itself.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <deque>
 #include <thread>
 
 #include "block.h"
@@ -16,6 +18,13 @@ struct Part {
   bool seal = false;
   const Declaration* declaration = nullptr;
   std::vector<Block> blocks;
+};
+
+// What a call to put a part takes. Its pieces point to `shared`.
+struct Offer {
+  SharedValue shared;
+  std::vector<Source> pieces{};
+  Json details{};
 };
 
 enum class Mode : std::uint8_t { kBlocking, kBackground };
@@ -105,12 +114,15 @@ class Producer {
   std::vector<Part> Split(const StepPlan& plan, Step step) {
     Dice dice{options().rank, options().stream.seed, DecompositionOf(options().stream, step)};
     const bool contiguous = options().stream.contiguous;
-    std::vector<Part> parts(contiguous ? 1 : dice.Between(1, 3));
+    const std::size_t lots = contiguous ? 1 : dice.Between(1, 3);
+    const std::size_t apart = options().stream.piecewise ? plan.arrays.size() : 1;
+    std::vector<Part> parts(lots * apart);
     for (const ArrayPlan& array : plan.arrays) {
       for (const Tile& tile : array.tiles) {
         if (tile.owner != options().rank) continue;
         if (contiguous && !parts.back().blocks.empty()) parts.emplace_back();
-        Part& part = contiguous ? parts.back() : parts[tile.lot % parts.size()];
+        const std::size_t number = &array - plan.arrays.data();
+        Part& part = contiguous ? parts.back() : parts[tile.lot % lots * apart + number % apart];
         part.blocks.emplace_back(array, tile.cells,
                                  contiguous ? Layout{} : AnyLayout(process_.dice()));
       }
@@ -126,7 +138,16 @@ class Producer {
 
   Status PutStep(Step step) {
     const StepPlan plan = PlanStep(options().stream, step);
-    for (Part& part : Split(plan, step)) {
+    std::vector<Part> parts = Split(plan, step);
+    for (int round = 0; options().stream.piecewise && round < 3; ++round) {
+      // Sometimes only the first few, so that the next round is partly a repeat.
+      const bool all = !process_.Unlucky(4);
+      const std::span some(parts.data(),
+                           all ? parts.size() : process_.dice().Between(1, parts.size()));
+      const bool saved = process_.dice().OneIn(2) ? StartAll(some) : AddAll(some);
+      if (saved && all && !process_.Unlucky(4)) return {};
+    }
+    for (Part& part : parts) {
       if (Status put = PutEitherVersion(part); !put) return put;
       // The checker judges the answers to these repeats. They block, because a writer refuses to
       // seal after a background put has failed.
@@ -153,17 +174,78 @@ class Producer {
     }
   }
 
-  Status Put(Part& part, bool second_version, Mode mode) {
+  void Fill(Part& part, bool second_version, Offer& offer) const {
     Dice noise{options().stream.seed, part.step, options().rank, part.index, second_version};
     for (Block& block : part.blocks) block.FillWithNoise(noise.Bits());
-    SharedValue shared{options().stream, Dice{options().stream.seed, part.step}.Bits()};
-    const std::vector<Source> pieces = shared.With(SourcesOf(part.blocks, options().stream));
-    const Timeout timeout = process_.Invoke("put", {{"step", part.step},
-                                                    {"part", part.index},
-                                                    {"seal", part.seal},
-                                                    {"bytes", PayloadOf(part.blocks)},
-                                                    {"strided", AreStrided(part.blocks)},
-                                                    {"cells", shared.With(HashesOf(part.blocks))}});
+    offer.shared.value = Dice{options().stream.seed, part.step}.Bits();
+    offer.pieces = offer.shared.With(SourcesOf(part.blocks, options().stream));
+    offer.details = {{"step", part.step},
+                     {"part", part.index},
+                     {"seal", part.seal},
+                     {"bytes", PayloadOf(part.blocks)},
+                     {"strided", AreStrided(part.blocks)},
+                     {"cells", offer.shared.With(HashesOf(part.blocks))}};
+  }
+
+  // A put that a failed one has stopped is recorded as having no known outcome.
+  bool ReturnOneOfMany(const Status& put) {
+    return process_.Return(Failed(put, Code::kCancelled) ? Cancelled() : put).has_value();
+  }
+
+  // Whether all were saved.
+  bool StartAll(std::span<Part> parts) {
+    std::deque<Offer> offers;
+    std::vector<Pending<void>> puts;
+    Timeout timeout{};
+    for (Part& part : parts) {
+      Offer& offer = offers.emplace_back(SharedValue{options().stream});
+      Fill(part, process_.Unlucky(40), offer);
+      // They are waited for in turn, so none may have less time than an earlier one.
+      if (puts.empty() || process_.dice().OneIn(4))
+        timeout = std::max(timeout, process_.DrawTimeout());
+      Process::RecordInvocation("put", timeout, offer.details);
+      puts.push_back(writer_->StartPut(part.step, *part.declaration, offer.pieces,
+                                       {.seal = part.seal, .timeout = timeout}));
+    }
+    bool saved = true;
+    for (Pending<void>& put : puts) saved = ReturnOneOfMany(put.Wait()) && saved;
+    return saved;
+  }
+
+  // Likewise. Only a draft's seal tells the outcome of its adds.
+  bool AddAll(std::span<Part> parts) {
+    const auto end = std::chrono::steady_clock::now() + kPatientTimeout;
+    const auto left = [&] {
+      const auto rest = std::chrono::ceil<Timeout>(end - std::chrono::steady_clock::now());
+      return std::max(rest, Timeout(1));
+    };
+    const Draft draft = writer_->Begin(parts.front().step, *parts.front().declaration);
+    Status saved;
+    std::size_t added = 0;
+    for (; saved && added < parts.size(); ++added) {
+      Offer offer{{options().stream}};
+      Fill(parts[added], process_.Unlucky(40), offer);
+      Process::RecordInvocation("put", kPatientTimeout, offer.details);
+      saved = draft.Add(offer.pieces, {.timeout = left()});
+      for (Block& block : parts[added].blocks) block.Clear();
+    }
+    if (!parts.back().seal) process_.Hesitate();
+    if (saved && parts.back().seal) saved = draft.Seal(std::min(left(), process_.DrawTimeout()));
+    draft.Drop();
+    const bool sealed = saved && parts.back().seal;
+    // Which add met a conflict is not known. Any other error is recorded as the last add's.
+    const bool unknown =
+        saved ? !sealed : Failed(saved, Code::kConflict) || IsRetryable(saved.error().code);
+    for (; added > 0; --added)
+      ReturnOneOfMany(unknown || (!saved && added > 1) ? Cancelled() : saved);
+    return sealed;
+  }
+
+  Status Put(Part& part, bool second_version, Mode mode) {
+    Offer offer{{options().stream}};
+    Fill(part, second_version, offer);
+    const std::vector<Source>& pieces = offer.pieces;
+    const Timeout timeout = process_.Invoke("put", offer.details);
     const PutOptions how{.seal = part.seal, .timeout = timeout};
     Status put = mode == Mode::kBlocking ? writer_->Put(part.step, *part.declaration, pieces, how)
                                          : PutInBackground(part, pieces, how);

@@ -17,8 +17,12 @@ void Process::Sleep(std::uint64_t least_ms, std::uint64_t most_ms) {
   std::this_thread::sleep_for(Timeout(dice_.Between(least_ms, most_ms)));
 }
 
+Timeout Process::DrawTimeout() {
+  return Unlucky(8) ? Timeout(1U << dice_.Between(0, 8)) : kPatientTimeout;
+}
+
 Timeout Process::Invoke(std::string_view op, Json details) {
-  const Timeout timeout = Unlucky(8) ? Timeout(1U << dice_.Between(0, 8)) : kPatientTimeout;
+  const Timeout timeout = DrawTimeout();
   RecordInvocation(op, timeout, std::move(details));
   return timeout;
 }

@@ -34,6 +34,11 @@ bool Failed(const Result<T>& result, Code code) {
   return !result && result.error().code == code;
 }
 
+// How a call is recorded whose outcome is unknown, though its time was not up.
+inline tl::unexpected<Error> Cancelled() {
+  return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
+}
+
 // Repeats `call` for as long as it fails with a retryable error.
 template <class Call>
 auto Persist(Call call) {
@@ -59,8 +64,9 @@ class Process {
   // Sleeps for about as long as a call takes, or a part of one.
   void Hesitate();
 
-  // Records an invocation, and returns the timeout to use: now and then a very short one, which
-  // leaves the call's outcome unknown.
+  // Now and then a very short one, which leaves the call's outcome unknown.
+  Timeout DrawTimeout();
+  // Records an invocation, and returns the timeout to use.
   Timeout Invoke(std::string_view op, Json details = Json::object());
   static void RecordInvocation(std::string_view op, Timeout timeout, Json details);
 
@@ -108,7 +114,7 @@ class Process {
       interrupted_ = false;
       if (result || result.error().code != Code::kCancelled) return result;
     }
-    return tl::unexpected(Error{Code::kUnavailable, "cancelled by the recorder"});
+    return Cancelled();
   }
   [[nodiscard]] bool interrupted() const { return interrupted_; }
 
