@@ -80,9 +80,20 @@ It has also passed 10,000 seeds, apart from two in which the gateway was the fir
 - *Puts that follow a refused one should be judged too.* A rerun with other values then made 600 tries for each rank, each over the whole stored series, and clients
   sent those puts again alone anyway. A rank's later puts are now held back.
 
+- *A repeat's bytes can stay in the stripes.* A restarted rank's batch holds repeats and new puts, and kept all its bytes, which nobody had reserved. A step of
+  3.5 MiB took 9.6 to 12.3 MiB under a cap of 6 after two restarts, and 4.7 now. A batch with any put whose place is taken now only finds its repeats, and the rest
+  leave again together. Repeats may pass the puts that are left out, since the order of repeats is free. Sending the rest alone would have mirrored them.
+  Asking first would cost every batch a round trip, or the gateway a search of the step.
+
+## Trials on real nodes
+
+Random models of up to 40 arrays mixed boxes, levels, holes, index lists and fields that pack, in drafts and in started and blocking puts. They met restarts, new runs,
+rival values and rewinds in mid-step, and were read whole, thinly, by lists and as statistics. 73 of them ran through 19 kills and reboots, mostly of the leader, and
+were read again without a node and from an export. No answer was wrong. The history check's `piecewise` streams make such puts too.
+
 ## What stays costly
 
 - Puts against index lists, of several arrays, or of one array level by level form no series. Each is counted at about 190 bytes a step, and has its own layout.
-- The bytes of a put that was refused, or was a repeat, stay in its batch's stripes until the step is freed.
+- The bytes of a put that was cancelled, or that found no room in the ledger, stay in its batch's stripes until the step is freed.
 - A batch takes the room of one put of its size, so drafts fit the price of a step. Small blocking puts are still mirrored one by one, and
   [can pass a quota](bugs/tiny_puts_pass_quota.md) unless `puts_per_rank` is declared.

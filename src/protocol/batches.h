@@ -1,8 +1,8 @@
 // Several puts to one step that share their stripes and one command.
 //
-// Each put keeps its identity, and has the outcome that it would have had alone, in the order of
-// the members. The stripes are committed once, with the first put that adds anything. They keep the
-// bytes of the puts that were refused or were repeats, which no plan names.
+// Each put has the outcome that it would have had alone, in the order of the members. The stripes
+// are committed once, with the first put that adds anything, and keep the bytes of refused puts. A
+// batch with a repeat adds no bytes: its new puts are left out, and later repeats pass them.
 #pragma once
 
 #include <optional>
@@ -47,8 +47,8 @@ struct Unaccepted {
   std::uint32_t first = 0;
   std::uint32_t count = 1;
   // With none, nothing happened to them, and they must be stored again. That is so for all of a
-  // rank's puts that follow one which was not accepted. If its first has none, that needs stripes,
-  // or a check of lists, which only a Commit can bring.
+  // rank's puts that follow one which was refused. If its first has none, that was left out, needs
+  // stripes, or needs a check of lists, which only a Commit can bring.
   std::optional<Error> error{};
 };
 

@@ -59,7 +59,7 @@ std::vector<PutCall*> Choose(const WriterState& writer, std::vector<PutCall*> li
   return line;
 }
 
-// A put that has met no error only lacks its bytes, if the batch had none.
+// A put that has met no error only lacks its bytes, if the batch had none or had repeats.
 void NoteOutcomes(std::span<PutCall* const> calls, std::span<const core::Unaccepted> unaccepted,
                   bool had_bytes) {
   std::vector<const core::Unaccepted*> answers(calls.size());
@@ -67,10 +67,15 @@ void NoteOutcomes(std::span<PutCall* const> calls, std::span<const core::Unaccep
     const std::size_t end = std::min(calls.size(), std::size_t{some.first} + some.count);
     for (std::size_t index = some.first; index < end; ++index) answers[index] = &some;
   }
+  const bool had_repeats = std::ranges::count(answers, nullptr) > 0 &&
+                           std::ranges::none_of(unaccepted, [](const core::Unaccepted& some) {
+                             return some.error.has_value();
+                           });
+  const bool were_refused = had_bytes && !had_repeats;
   for (std::size_t index = 0; index < calls.size(); ++index) {
     if (calls[index] == nullptr) continue;
     calls[index]->saved = answers[index] == nullptr;
-    calls[index]->alone = answers[index] != nullptr && (had_bytes || answers[index]->error);
+    calls[index]->alone = answers[index] != nullptr && (were_refused || answers[index]->error);
   }
 }
 

@@ -1,18 +1,43 @@
 // Committing a batch, put by put. See protocol/batches.h.
+#include <algorithm>
+
 #include <boost/container/flat_set.hpp>
 
 #include "core/budget/pools.h"
 #include "core/rules/put_rules.h"
+#include "core/steps/overlaps.h"
 #include "core/steps/series.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
 
+// Whether the step has a put in its place. It is then a repeat or is refused, and adds nothing.
+bool IsTaken(const State& state, const StagedStep& staged,
+             const std::optional<Named<PackedLayout>>& layout) {
+  if (!layout) return false;
+  if (const auto tile = staged.tiles().Find(layout->digest))
+    return staged.PutAt(tile->slot).has_value();
+  if (!layout->body) return false;
+  const std::optional<Boxes> boxes = OpenLayout(state, PackedLayout(*layout->body));
+  return boxes && StartsOnPut(staged, *boxes);
+}
+
+// Stripes stay whole until their step is freed. So those with a repeat in them must not be kept, or
+// each restart of a rank would take room that nobody has reserved.
+bool HasTakenPut(const StreamContext& context, const CommitBatch& batch) {
+  const StagedStep* staged = context.state.FindLive(context.stream, batch.step);
+  return staged != nullptr && !staged->complete() && !staged->contents.puts.empty() &&
+         std::ranges::any_of(batch.members, [&](const Member& member) {
+           return IsTaken(context.state, *staged, member.layout);
+         });
+}
+
 class BatchJudge {
  public:
   BatchJudge(StreamContext& context, CommitBatch& batch)
       : context_(context),
+        sifts_(HasTakenPut(context, batch)),
         commit_{.step = batch.step,
                 .generation = batch.generation,
                 .placement = std::move(batch.placement),
@@ -31,7 +56,15 @@ class BatchJudge {
     commit_.fixed_sum = member.fixed_sum;
     const BatchedPart part{member.start, member.series};
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
-    if (member.series.empty()) return Note(Try({part}), 1);
+    if (member.series.empty()) {
+      if (const StagedStep* staged = Sifted()) {
+        const bool adds_bytes = commit_.layout && !IsTaken(context_.state, *staged, commit_.layout);
+        const bool overtakes =
+            (commit_.seal || !commit_.layout) && left_.contains(commit_.participant);
+        if (adds_bytes || overtakes) return LeaveOut(1);
+      }
+      return Note(Try({part}), 1);
+    }
     const std::optional<Boxes> boxes = member.fixed_sum == 0 ? OpenSeries(part) : std::nullopt;
     if (boxes) return TakeSeries(*boxes, part);
     const Error error{Code::kInvalidArgument,
@@ -55,6 +88,19 @@ class BatchJudge {
   };
 
   [[nodiscard]] bool IsHeldBack() const { return failed_.contains(commit_.participant); }
+
+  // The step, if puts that would add to it are left out.
+  [[nodiscard]] const StagedStep* Sifted() const {
+    const StagedStep* staged =
+        sifts_ ? context_.state.FindLive(context_.stream, commit_.step) : nullptr;
+    return staged != nullptr && !staged->complete() ? staged : nullptr;
+  }
+
+  // Later repeats may pass them, since those change no bytes.
+  void LeaveOut(std::uint32_t puts) {
+    left_.insert(commit_.participant);
+    context_.unaccepted.push_back({std::exchange(next_, next_ + puts), puts});
+  }
 
   Verdict Try(Batched batched) {
     batched.part.follows = recorded_;
@@ -89,6 +135,8 @@ class BatchJudge {
   // One whose puts may differ in their outcomes is halved, so those that agree stay together.
   void TakeSeries(const Boxes& boxes, const BatchedPart& part) {
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
+    if (const StagedStep* staged = Sifted(); staged != nullptr && !StartsOnPut(*staged, boxes))
+      return LeaveOut(part.puts());
     commit_.layout = {DigestOf(boxes.outline)};
     Verdict whole = Try({part, &boxes});
     if (whole.accepted || whole.adds || part.puts() == 1)
@@ -103,10 +151,12 @@ class BatchJudge {
   }
 
   StreamContext& context_;
+  bool sifts_;
   Commit commit_;  // Of the put whose turn it is.
   bool recorded_ = false;
   std::uint32_t next_ = 0;
   boost::container::flat_set<Rank> failed_;  // Their later puts are held back.
+  boost::container::flat_set<Rank> left_;    // A put of theirs was left out.
 };
 
 }  // namespace

@@ -91,6 +91,14 @@ Result<Fit> FitOf(const State& state, const StagedStep& staged, Rank participant
   return Fit::kDisplacesOthers;
 }
 
+bool StartsOnPut(const StagedStep& staged, const Boxes& boxes) {
+  Comparison comparison{staged, staged.tiles()};
+  for (const Cutting& cutting : boxes.cuttings) {
+    if (cutting.BoxAt(0).start.size() < staged.tiles().axes()) comparison.Compare(cutting, 0);
+  }
+  return comparison.clash.has_value();
+}
+
 Error Conflict(const StagedStep& staged, Rank participant, std::string_view what) {
   return {Code::kConflict,
           fmt::format("{}: rank {} {}; to put other data, rewind the stream to this step first",

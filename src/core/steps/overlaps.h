@@ -15,4 +15,7 @@ enum class Fit : std::uint8_t { kFree, kDisplacesOthers };
 // For a participant that contradicts itself.
 [[nodiscard]] Error Conflict(const StagedStep& staged, Rank participant, std::string_view what);
 
+// Whether a put of the step meets the first box of any of the arrays.
+[[nodiscard]] bool StartsOnPut(const StagedStep& staged, const Boxes& boxes);
+
 }  // namespace sluice::core

@@ -86,3 +86,26 @@ def test_tiny_adds_keep_to_a_quota(lab: Lab) -> None:
             draft.add(filled(part, start), start=(start,))
     used = cluster.status()["quotas"][0]["memory_used"]
     expect(size < used <= cap, f"under a cap of 6 MiB, the stream took {used / MIB:.1f}")
+
+
+def test_repeats_among_new_puts_take_no_room(lab: Lab) -> None:
+    cap, count, part = 6 * MIB, 224, 16 * KIB
+    cluster = lab.up("--nodes", 5)
+    cluster.sluice("quota", "s", "--memory", cap).must()
+    noise = np.random.default_rng(0).integers(0, 256, (count, part), "u1")
+    specs = [sluice.Array(f"v{number}", "u1", part) for number in range(count)]
+    declared = sluice.Declaration(specs, consumers={"g": 1})
+    with cluster.connect() as client:
+        for numbers in (range(168), range(196), range(210)[::-1]):  # The rank dies three times.
+            writer = client.writer("s", run="model")
+            puts = [writer.start_put(0, {f"v{n}": noise[n]}, declared, seal=False) for n in numbers]
+            for put in puts:
+                put.wait()
+            writer.detach()
+        with client.writer("s", run="model").begin(0, declared) as draft:
+            for number in range(count):
+                draft.add({f"v{number}": noise[number]})
+        read = client.reader("s", "g").open(0).read()
+    expect(np.array_equal(list(read.values()), noise), "other values")
+    used = cluster.status()["quotas"][0]["memory_used"]
+    expect(used <= cap, f"under a cap of 6 MiB, the stream took {used / MIB:.1f}")

@@ -207,11 +207,45 @@ class Twins {
       calls.push_back({.rank = rank, .seal = true, .author = author});
   }
 
-  // Each rank stops at its first put that is not accepted.
+  // For each call, whether an unfinished step has bytes in its first box of any array.
+  [[nodiscard]] std::vector<bool> FindTaken(Step step, std::span<const Call> calls) const {
+    std::vector<bool> taken(calls.size());
+    const core::StagedStep* staged = alone_.rig.Find(kStream, step);
+    if (staged == nullptr || staged->complete()) return taken;
+    const auto held = alone_.Read(*staged);
+    for (std::size_t put = 0; put < calls.size(); ++put) {
+      std::set<std::uint32_t> seen;
+      for (const core::Patch& patch : calls[put].layout) {
+        for (std::uint32_t index = 0; index < patch.arrays; ++index) {
+          const std::uint32_t array = patch.first_array + index;
+          const std::uint64_t start = patch.box.start[0];
+          if (seen.insert(array).second &&
+              held.lower_bound({array, start}) !=
+                  held.lower_bound({array, start + patch.box.count[0]}))
+            taken[put] = true;
+        }
+      }
+    }
+    return taken;
+  }
+
+  // Each rank stops at its first put that is not accepted. If any put's place is taken, those that
+  // would add bytes are left out, and no seal or empty put passes them.
   std::vector<std::string_view> PutInTurn(Step step, std::span<const Call> calls) {
+    const std::vector<bool> taken = FindTaken(step, calls);
+    const bool sifts = std::ranges::count(taken, true) > 0;
     std::vector<std::string_view> verdicts;
     std::set<Rank> failed;
+    std::set<Rank> left;
     for (const Call& call : calls) {
+      const core::StagedStep* staged = alone_.rig.Find(kStream, step);
+      if (sifts && staged != nullptr && !staged->complete() && !failed.contains(call.rank) &&
+          ((!call.layout.empty() && !taken[verdicts.size()]) ||
+           ((call.seal || call.layout.empty()) && left.contains(call.rank)))) {
+        left.insert(call.rank);
+        verdicts.push_back(kAgain);
+        continue;
+      }
       verdicts.push_back(failed.contains(call.rank)
                              ? kAgain
                              : VerdictOf(alone_.rig.Apply(kStream, alone_.Alone(step, call))));
@@ -230,6 +264,11 @@ class Twins {
     ASSERT_EQ(verdicts, PutInTurn(step, calls));
     for (const std::string_view verdict : verdicts) ++reached_[std::string(verdict)];
     if (std::set(verdicts.begin(), verdicts.end()).size() > 1) ++reached_["partly accepted"];
+    std::vector<Call> rest;
+    for (std::size_t put = 0; put < calls.size(); ++put) {
+      if (verdicts[put] == kAgain) rest.push_back(calls[put]);
+    }
+    if (!rest.empty() && rest.size() < calls.size() && rng_.Percent(50)) return Put(step, rest);
     for (std::size_t put = 0; put < calls.size(); ++put) {
       if (verdicts[put] == kAgain && rng_.Percent(50)) PutAlone(step, calls[put]);
     }
@@ -396,13 +435,18 @@ TEST_F(ManyVariables, ARepeatThatIsCutElsewhereAddsOnlyWhatIsNewAndStaysCompact)
   const core::StagedStep& staged = Declare(0);
   ASSERT_EQ(Put(0, Calls(0, 0, 37)), All(37));
   ASSERT_EQ(Put(0, Calls(0, 37, 101)), All(64));
-  ASSERT_EQ(Put(0, Calls(0)), All(kVariables));
+  const std::uint64_t before = staged.contents.stored_bytes;
+  std::vector<std::string_view> sifted = All(101);
+  sifted.resize(kVariables, kAgain);
+  ASSERT_EQ(Put(0, Calls(0)), sifted);
+  EXPECT_EQ(staged.contents.stored_bytes, before);
+  ASSERT_EQ(Put(0, Calls(0, 101)), All(kVariables - 101));
   EXPECT_EQ(staged.contents.CountPuts(), kVariables);
   EXPECT_LE(staged.contents.puts.size(), 12);
   const std::uint64_t stored = staged.contents.stored_bytes;
   EXPECT_EQ(Put(0, Calls(0)), All(kVariables));
   EXPECT_EQ(staged.contents.stored_bytes, stored);
-  EXPECT_EQ(staged.fences.puts.size(), 1);
+  EXPECT_EQ(staged.fences.puts.size(), 2);
 }
 
 TEST_F(ManyVariables, ACopyOfABatchAddsNothingThatTheFirstLeftOut) {
