@@ -82,7 +82,7 @@ STREAMS = (
     Stream("pooled", 2, {}, 512 << 10, queue_limit=6, workers=3),
     Stream("coupled", 1, {}, 4, coupled=True),
     Stream("piecewise", 3, TWO_GROUPS, 64 << 10, 4, most_arrays=20, steady_steps=9, piecewise=True),
-    Stream("piecewise-listed", 2, ONE_GROUP, 64 << 10, 4, listed=True, kept=True, piecewise=True),
+    Stream("piecewise-listed", 2, ONE_GROUP, 64 << 10, 4, listed=True, piecewise=True),
 )
 SEED_STRIDE = 22  # It stays as it is when streams are added, so that the others' seeds do too.
 DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
