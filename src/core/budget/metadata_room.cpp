@@ -162,8 +162,7 @@ bool WorthALoan(const State& state, const Stream& stream, Step step, const Growt
 }
 
 // For a step that costs `whole`, which is past the limit with the present loan.
-Error Overgrown(const State& state, const Stream& stream, const StagedStep& staged,
-                std::uint64_t whole) {
+Error Overgrown(const State& state, const StagedStep& staged, std::uint64_t whole) {
   const std::int64_t need = ReservationFor(state, staged);
   if (whole <= MostStepMetadata(state, need)) {
     return {Code::kBackpressure,
@@ -224,7 +223,7 @@ Status CheckMetadataRoom(const State& state, const std::string& name, const Stre
                          Step step, const Growth& growth) {
   if (const std::uint64_t whole = WholeOf(state, stream, step, growth);
       whole > StepMetadataLimit(state)) {
-    return Fail(Overgrown(state, stream, *state.FindLive(stream, step), whole));
+    return Fail(Overgrown(state, *state.FindLive(stream, step), whole));
   }
   if (!ComesFirst(state, stream, step)) {
     if (BacklogMayAdd(state, stream, step, growth)) return {};
