@@ -85,8 +85,9 @@ std::optional<std::size_t> TcpChannel::BytesAtCard() const {
   socklen_t length = sizeof memory;
   getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
   if (memory[SK_MEMINFO_WMEM_QUEUED] == 0) return std::nullopt;
-  // A bare acknowledgement is charged a few bytes.
-  return memory[SK_MEMINFO_WMEM_ALLOC] / kKiB * kKiB;
+  // A bare acknowledgement is charged a few bytes, and any other packet more than this.
+  constexpr std::size_t kGrain = 512;
+  return memory[SK_MEMINFO_WMEM_ALLOC] / kGrain * kGrain;
 }
 
 Instant TcpChannel::LastArrival() const {

@@ -7,6 +7,7 @@
 #include "base/periods.h"
 #include "base/text.h"
 #include "client/gateway/request_size.h"
+#include "io/jam.h"
 
 namespace sluice::client {
 namespace {
@@ -312,7 +313,12 @@ void GatewayLink::Arm(Duration period) {
 
 void GatewayLink::Tick(Duration period) {
   const Duration late = loop_.Now() - tick_at_;
-  CallVotersIfDue(period);
+  // Unless another node is prompt, calls to the voters would stand in that queue too.
+  const bool unsent = connection_ && awaiting_pong_ &&
+                      (!witnessed_at_ || witness_took_ >= io::kLeastJam) &&
+                      io::WaitsAtCard(connection_->channel());
+  if (!unsent) CallVotersIfDue(period);
+  if (unsent && loop_.Now() - pinged_at_ >= io::kLeastJam) silence_.End();
   if (loop_.Now() - left_at_ > kMostGatewayPatience) left_.reset();
   if (connection_) Watch(period);
   if (ever_answered_) (void)Dial();

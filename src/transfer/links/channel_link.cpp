@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "io/jam.h"
 #include "io/shortage.h"
 
 namespace sluice::transfer {
@@ -29,7 +30,12 @@ void ChannelLink::Ask(Call& call, CardLoads::Load load) {
   SendWaiting();
 }
 
+// Pings are owed answers too. Where those are slow, each would otherwise lead to the next for ever.
 void ChannelLink::Tell(Request request) {
+  if (std::holds_alternative<wire::DataPing>(request)) {
+    if (sent_.contains(ping_id_)) return;
+    ping_id_ = next_id_;
+  }
   const std::uint64_t id = next_id_++;
   sent_.emplace(id, Entry{});
   Connection().Send({Encode(wire::DataRequest{id, std::move(request)})});
@@ -85,6 +91,7 @@ void ChannelLink::Shun() {
 }
 
 Duration ChannelLink::Listen(Duration awake) {
+  if (silence_.length() >= io::kLeastJam && channel_ && io::WaitsAtCard(*channel_)) silence_.End();
   silence_.Listen(channel_.get(), awake);
   const auto leaving = FirstLeaving();
   for (const auto first : {leaving, FirstLanding()}) {

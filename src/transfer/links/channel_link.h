@@ -74,6 +74,7 @@ class ChannelLink final : public Link, io::Receiver {
   std::unique_ptr<io::Channel> channel_;
   bool unnoted_ = false;  // It was dialled by name, and the address book has yet to hear where to.
   std::uint64_t next_id_ = 1;
+  std::uint64_t ping_id_ = 0;  // Of the last one that was told.
   Entries waiting_;
   Entries sent_;
   Entries failed_;                          // About to be told so.

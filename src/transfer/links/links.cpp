@@ -42,7 +42,7 @@ struct Links::Peer {
   std::optional<std::string> suspected_for{};
   bool probing = false;
   bool replied = false;  // since the last tick
-  bool ever_replied = false;
+  std::uint64_t replies = 0;
 };
 
 Links::Links(io::Loop& loop, wire::Credentials credentials, Flow* flow)
@@ -144,8 +144,12 @@ void Links::FindDarkRacks() {
 }
 
 bool Links::OutOfReach(NodeId node) const {
-  return StandingOf(node) == Standing::kSuspect && !peers_[node]->ever_replied &&
+  return StandingOf(node) == Standing::kSuspect && RepliesFrom(node) == 0 &&
          TakesPuts(map_.nodes[node].state) && map_.nodes[node].ailment == Ailment::kNone;
+}
+
+std::uint64_t Links::RepliesFrom(NodeId node) const {
+  return node < peers_.size() && peers_[node] ? peers_[node]->replies : 0;
 }
 
 std::string Links::Describe(NodeId node) const {
@@ -165,7 +169,8 @@ void Links::Suspect(NodeId node) {
 
 void Links::OnReply(NodeId node) {
   if (std::exchange(peers_[node]->suspected_for, std::nullopt)) FindDarkRacks();
-  peers_[node]->replied = peers_[node]->ever_replied = true;
+  peers_[node]->replied = true;
+  ++peers_[node]->replies;
   NoteLife(*peers_[node]);
 }
 

@@ -47,6 +47,7 @@ class Links final : Link::Observer {
   [[nodiscard]] std::optional<NodeId> WitnessTo(NodeId node) const;
   // Whether it has failed this client, and never answered it, though the cluster finds it well.
   [[nodiscard]] bool OutOfReach(NodeId node) const;
+  [[nodiscard]] std::uint64_t RepliesFrom(NodeId node) const;
   // For messages: its number and address, and why it is suspect.
   [[nodiscard]] std::string Describe(NodeId node) const;
 

@@ -110,6 +110,7 @@ void Rebuild::Ask(const ColumnNumbers& sources, const Weights& weights, bool suf
     Column& column = columns_[sources[i]];
     if (column.length == 0) continue;
     column.last_resort = StandingOf(sources[i]) > Standing::kSilent;
+    column.replies_before = context_.links.RepliesFrom(column.node);
     wire::ReadBlocks request{stripe_start_, offset_, column.length, for_repair_};
     request.fragment.index += sources[i];
     const auto on_read = [this, &column, weight = weights[i]](const Answer& answer,
@@ -176,7 +177,9 @@ void Rebuild::Note(Column& column, const Answer& answer) {
       if (on_absent) on_absent();
     }
   } else {
-    findings.ruled_out = column.last_resort || findings.failures >= kMaxTimesUnreached;
+    // Any reply since then has ended the long patience that a last resort is given.
+    const bool silent = context_.links.RepliesFrom(column.node) == column.replies_before;
+    findings.ruled_out = (column.last_resort && silent) || findings.failures >= kMaxTimesUnreached;
   }
 }
 

@@ -63,8 +63,9 @@ class Rebuild {
   };
   struct Column {
     NodeId node = kNoNode;
-    std::uint32_t length = 0;  // To read. 0: the range is all zeros here.
-    bool last_resort = false;  // It was not in good standing when last asked.
+    std::uint32_t length = 0;          // To read. 0: the range is all zeros here.
+    bool last_resort = false;          // It was not in good standing when last asked.
+    std::uint64_t replies_before = 0;  // From its node, when it was asked.
     bool awaited = false;
     Findings now{};
     std::optional<Incarnation> was_absent_from{};  // in the round before

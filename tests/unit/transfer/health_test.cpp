@@ -104,6 +104,27 @@ TEST_F(Health, NothingIsSentTwiceOnSlowOrDistantLinks) {
   }
 }
 
+TEST_F(Health, PingsOnALongPathEndWithTheCalls) {
+  const Placement placement = rig.MustPut(contents);
+  sim::Network& network = rig.world().network();
+  network.SetLink(Rig::kClientHost, {.latency = 200ms, .jitter = 100ms});
+  EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+  rig.world().RunFor(5s);
+  const std::uint64_t sent = network.SentBytes(Rig::kClientHost);
+  rig.world().RunFor(5s);
+  EXPECT_EQ(network.SentBytes(Rig::kClientHost), sent);
+}
+
+TEST_F(Health, WhatQueuesInThisHostIsNotSentAgain) {
+  sim::Network& network = rig.world().network();
+  rig.MustPut(contents);
+  const std::uint64_t once = network.SentBytes(Rig::kClientHost);
+  network.Stall(Rig::kClientHost, 6s);
+  EXPECT_TRUE(rig.Put(contents));
+  EXPECT_LT(rig.took(), 6100ms);
+  EXPECT_LT(network.SentBytes(Rig::kClientHost) - once, once + once / 100);
+}
+
 TEST_F(Health, ASlowNodeIsWaitedForWhenThereIsNoOtherWay) {
   Rig three({.nodes = 3});
   three.Crash(0);

@@ -193,6 +193,22 @@ TEST(PutsFirst, ReadersThatDieInLineHoldNobodyUp) {
   EXPECT_GT(site.ReadRateFor(200ms), 0.6 * kSiteNodes * Layout().node_bytes_per_s);
 }
 
+// A reboot gives a node's clock a new origin, which the ranks' hosts must learn under load.
+TEST(PutsFirst, NodesThatRestartWithOtherClocksCostNoLastingStall) {
+  Site site({});
+  const Duration calm = site.CalmStall();
+  site.StartReaders();
+  const double before = site.ReadRateFor(200ms);
+  for (const NodeId node : {1, 2}) {
+    site.rig.Crash(node);
+    site.rig.world().network().SetClock(Rig::HostOf(node), node == 1 ? 20ms : 50min, 0);
+    site.rig.Start(node);
+    site.rig.world().RunFor(100ms);
+  }
+  EXPECT_LT(site.PutStep() * 1.0 / calm, 1.2);
+  EXPECT_GT(site.ReadRateFor(200ms) / before, 0.9);
+}
+
 TEST(PutsFirst, ARebuildThatIsToldToWaitSendsNothingAndThenFinishes) {
   Rig rig;
   const Placement placement = rig.MustPut(rig.RandomBytes(kMiB));

@@ -121,5 +121,43 @@ TEST_P(RawThinReads, NoDamagedValueIsSummarized) {
   EXPECT_GT(Summarize(), placement_.striping.fragment_bytes) << "it has been rebuilt";
 }
 
+// Runs of noise and of smooth values give stripes with both raw and packed fragments.
+TEST(ThinRebuilds, AreRightForAnyStripeAndAnyLossWithinItsParity) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    RigOptions options{.nodes = 7, .seed = seed};
+    options.policy.data = 2 + seed % 3;
+    options.policy.parity = 1 + seed % 2;
+    Rig rig(options);
+    sim::Rng& rng = rig.world().rng();
+    Bytes bytes = rig.RandomBytes(4 * (3000 + rng.Below(60'000)));
+    for (int run = 0; run < 3; ++run) {
+      const ByteSpan rest = ByteSpan(bytes).subspan(rng.Below(bytes.size()));
+      std::ranges::fill(rest.first(std::min<std::size_t>(rest.size(), 40'000)), std::byte{1});
+    }
+    PutJob job = PutOf(bytes);
+    job.packing = seed % 4 < 2 ? Packing::kAlways : Packing::kNever;
+    job.parts[0].grid = {DType::kFloat32, 100};
+    const Placement placement = rig.Put(job).value().placement;
+    if (seed % 5 == 0) rig.SpillAll();
+    rig.Crash(placement.nodes[0]);
+    if (options.policy.parity == 2) rig.Wipe(placement.nodes[1]);
+    for (int read = 0; read < 20; ++read) {
+      const std::uint64_t run = 1 + rng.Below(9);
+      const std::uint64_t stride = run + 20 + rng.Below(5000);
+      const std::uint64_t first = rng.Below(bytes.size() - stride);
+      const std::uint64_t count = 1 + rng.Below((bytes.size() - first) / stride);
+      const geometry::Strided source{
+          static_cast<std::int64_t>(first), run, {{count, static_cast<std::int64_t>(stride)}}};
+      Bytes expected(source.bytes());
+      geometry::Gather(bytes.data(), source, 0, expected);
+      Bytes got(source.bytes());
+      const Status status =
+          rig.Get({kGeneration, {placement}, {{0, source, got.data(), {.run_bytes = got.size()}}}});
+      EXPECT_TRUE(Holds(status.map([&] { return got; }), expected));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sluice::transfer
