@@ -94,6 +94,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Combined gets](combined-gets.md) | One of a host's ranks carries the thin gets of those that queue |
 | [Thousands of ranks at one board](crowds-at-the-board.md) | They are called to their seats, and a host with no link has no budget |
 | [Puts go first](puts-first.md) | Large reads wait in the node, each way has its own delay, and repair waits for a burst |
+| [A host that is short of packets](jammed-hosts.md) | One ping at a time, and no new connections while the old ones wait for the card |
 | [A budget that heeds loss](heeding-loss.md) | It keeps the share of answers that meet loss under an eighth |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
 | [The hops of a hand-off](hops.md) | Four cuts, what each gains, and why the time did not follow the count |

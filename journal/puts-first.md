@@ -121,3 +121,9 @@ With a host lost the readers take 2.1 times what seven links would allow. They h
 did not pay for the rule. Replies carry the node's clock, so readers could report the way back, and the outlet count that as its own queue. That was not built.
 
 The kernel here has no `netem`, so long paths and drifting clocks ran only in the simulator, which has neither acknowledgements nor slow start. No real card was used.
+
+## Attacks
+
+Nodes that restart under load with clocks that are 20 ms or 50 min ahead cost the next step under 1.2 calm stalls, and the readers under a tenth of their rate.
+480 random thin reads were right when rebuilt, with one or two parities, uneven last stripes, packing, flash and a wiped node. Both are tests now.
+[A host that is short of packets](jammed-hosts.md) showed three older bugs. Stopped ranks, rewinds and coupled models were not tried beside the outlet.
