@@ -22,7 +22,7 @@ static _Thread_local void* busy_with;
 static void LoadLayer(void) {
   Dl_info self;
   char path[4096];
-  if (dladdr(&enter, &self) == 0) return;
+  if (dladdr((const void*)&enter, &self) == 0) return;
   const char* const slash = strrchr(self.dli_fname, '/');
   const int folder = slash != NULL ? (int)(slash + 1 - self.dli_fname) : 0;
   snprintf(path, sizeof path, "%.*ssluice/netcdf_layer.so", folder, self.dli_fname);
@@ -41,7 +41,7 @@ static void* OtherThanOurs(void* library, const char* name) {
   Dl_info found;
   Dl_info self;
   const int is_other = function != NULL && dladdr(function, &found) != 0 &&
-                       dladdr(&enter, &self) != 0 && found.dli_fbase != self.dli_fbase;
+                       dladdr((const void*)&enter, &self) != 0 && found.dli_fbase != self.dli_fbase;
   return is_other ? function : NULL;
 }
 
@@ -74,7 +74,7 @@ static int Offer(void* real, struct sluice_netcdf_call call) {
 // clang-format off
 #define STAND_BEFORE(name, route, creates, ranks, hints, parameters, arguments)                    \
   __attribute__((visibility("default"))) int name parameters {                                     \
-    __typeof__(&name) real = Real(#name, __builtin_return_address(0));                             \
+    __typeof__(&(name)) real = Real(#name, __builtin_return_address(0));                           \
     const int status = Offer(real, (struct sluice_netcdf_call){                                    \
         kSluiceNetcdf##route, creates, path, mode, id, ranks, hints, NULL, NULL});                 \
     return status != kSluiceNetcdfNotOurs ? status : real arguments;                               \
