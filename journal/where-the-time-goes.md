@@ -71,3 +71,7 @@ I had expected the tail to come from flow control or from stolen time, and it ca
 1. Gets are two thirds of the step. A host's readers should share connections and requests.
 2. The tail is a slow host that is kept busy by what its ranks send when they have nothing to say: pings, and keepalives on thousands of connections. One process should speak for a host.
 3. A put that is not in the tail is within twice the limit already.
+
+## After combined gets, and puts that go first
+
+Did combining a host's gets cut its packets, and did the tail go with the needless pings? Machines differ from one loan to the next, so both builds ran on the same new ones, in turn.
