@@ -97,3 +97,14 @@ Only the bugs' tests wait for them. CPU seconds for three files of 0.2.0:
 | 26 | 27 | 23 | 26 |
 
 I had expected the header to halve the time. The tenth that compiled libraries save was not worth overriding an old release's build.
+
+## In 0.6.0
+
+On a slower kind of machine a run took 50 minutes, and AddressSanitizer's tests 39,000 of its 88,000 CPU seconds. The simulated tests take about 2,900 s in the plain build on a busy machine, and about two thirds of that is in further seeds of one test, or in a few tests of many nodes.
+So AddressSanitizer now runs only seeds 0 and 1 of each, and not those few. The `Makefile` names them. Every test still runs in the plain build, but a dangling reference that only a later seed reaches would now be missed. Before a release, run `ctest --test-dir build-asan` whole.
+
+Two tests had failed once each, and neither was only the test's fault:
+
+- `discard-on-exit` let go of an arena as soon as a mount covered `/dev/shm`, which frees it if its node has died. The test passed while the next job looked within 200 ms. It now waits a second, and fails on the old code.
+- ThreadSanitizer reported a race in a test that makes many clients at once. The report was not kept. It does not see `shmdt`, so it takes the next segment at that address for the last one, and eight threads that attach and detach gave such a report at once.
+  `munmap` alone did not end that, since it forgets only whole pages, and the segment's mark is in the last. That this was the same report is inferred.

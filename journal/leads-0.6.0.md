@@ -17,3 +17,12 @@ Each fix was given to a model that had not written it, for about half an hour. W
 | Archives | After a reboot of all nodes, an archive of every third step was told of a loss from a step that it had released | Seen once, not traced |
 | | A folder of 0.5.0 with `--arrays` gains a time, which covers only the later steps of its open period | Reported by the tester |
 | ADIOS2 | A reader of a group that was declared with two ranks is advised to give `ranks`, which it cannot | Seen |
+
+## From a second reading of the latest fixes
+
+None of these has a test yet.
+
+- **A leg of netCDF tiles can reuse an earlier leg's decision on where to start** (`bindings/netcdf/layer/outlet.cpp`). This was run. In one launch, three tiles write times 0 and 1, the stream is rewound to 0, four tiles write them again, and three tiles write 2 and 3.
+  The last leg starts at step 0, and is refused for other values. The steps survive, but by reading their notes are dropped, so no later leg can continue the stream. The decision's folder should be named after the stream's attempt too.
+- **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. The thread that only renewed had a case for it in `held_thread_test.cpp`, which went with that thread. It should return as a test that is expected to fail.
+- The simulator's seeds 42079604 and 42062111 no longer show their bugs, which are still open.

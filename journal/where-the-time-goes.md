@@ -75,3 +75,39 @@ I had expected the tail to come from flow control or from stolen time, and it ca
 ## After combined gets, and puts that go first
 
 Did combining a host's gets cut its packets, and did the tail go with the needless pings? Machines differ from one loan to the next, so both builds ran on the same new ones, in turn.
+The new build is c6ac4820, and the old one is that of the first table. **The limit** here was 1.36 s: the bare put took 0.73, 0.78 and 0.79 s, and the bare get, now also in requests of 64 KiB, 0.58, 0.56 and 0.58 s.
+
+| Runs of 2,048 cells, 4 steps, in the order run | New | Old | New again |
+|---|---|---|---|
+| Whole step, s | 21.6, 29.0, 11.1, 12.0 | 15.0, 13.0, 10.9, 7.8 | 6.4, 7.3, 6.0, 8.4 |
+| **Put:** half of the hosts were done after, s | 2.1, 1.9, 1.4, 1.4 | 1.5, 2.0, 2.2, 1.6 | 1.7, 1.4, 1.3, 1.2 |
+| 90% of them | 2.3, 2.2, 1.5, 1.4 | 1.6, 2.1, 2.3, 1.7 | 2.0, 1.7, 1.4, 1.3 |
+| The last | 7.1, 11.1, 2.8, 5.6 | 3.0, 3.5, 2.7, 2.2 | 3.0, 2.4, 2.5, 2.5 |
+| One put: the median; the slowest 1%, s | 1.0; 2.0 | 1.0; 1.9 | 0.8; 1.7 |
+| Its time went to room; the host's queue; the nodes; the commit | 3%; 59%; 13%; 21% | 3%; 49%; 17%; 27% | 4%; 60%; 15%; 17% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 22%; 42%; 16%; 19% | 20%; 39%; 17%; 24% | 22%; 42%; 16%; 20% |
+| Staging machines, likewise | 13%; 39%; 13%; 35% | 13%; 38%; 13%; 36% | 14%; 41%; 7%; 38% |
+| The median host's packets; its CPU, s | 8,400; 1.0 | 8,900; 1.0 | 6,700; 0.8 |
+| **Get:** half of the hosts were done after, s | 4.1, 7.0, 4.5, 5.1 | 9.7, 7.6, 6.1, 4.8 | 3.2, 4.2, 2.6, 5.0 |
+| 90% of them | 4.9, 9.0, 5.3, 5.9 | 11.3, 8.6, 7.2, 5.2 | 3.3, 4.4, 2.9, 5.7 |
+| The last | 15.1, 18.1, 8.5, 6.5 | 12.1, 9.6, 8.2, 5.8 | 3.5, 5.0, 3.7, 6.0 |
+| One get: the median; the slowest 1%, s | 2.6; 7.3 | 3.4; 10.1 | 1.8; 5.3 |
+| Its time went to the plan; the host's queue; the nodes | 1%; 51%; 48% | 1%; 31%; 68% | 1%; 42%; 57% |
+| Rank hosts, up to the 90% | 22%; 37%; 14%; 26% | 22%; 35%; 11%; 32% | 18%; 35%; 12%; 34% |
+| Staging machines, likewise | 9%; 33%; 13%; 45% | 8%; 32%; 13%; 46% | 10%; 35%; 8%; 46% |
+| The median host's packets; its CPU, s | 22,700; 2.7 | 31,600; 3.9 | 16,400; 1.9 |
+
+With runs of 128 cells, one run of each build followed its first above. The new one's steps took 9.7 and 10.6 s, with stalls of 2.6 and 2.7. The old one's took 20.5 and 17.8 s, with stalls of 3.9 and 4.4.
+
+- **A typical host's get takes a third to a half less, and so many fewer packets.** These runs do not separate what combining gains from what the other changes do.
+- **The tail is not cured, and the first new run had the worst of the three.** Two hosts were last in three of its four steps, and one staging machine had two thirds of its time stolen. One of those hosts was last in the next run too, but only by a second.
+  So the machines may explain it, but three runs cannot show that the new build is blameless. It was also the first run after the machines had started.
+- The best run is 4.4 to 6.2 times the limit, where the aim is 2.
+
+### What stands in the way
+
+Packets, still. A host's 28 MB would fit in 500 of them, and its get takes 16,000 to 23,000. The time of a typical host is about 0.2 ms for each, in every column. In the tail, with almost no bytes moving, each staging machine still handles 13,000 to 20,000 a second.
+
+1. Every rank keeps its own control connection, pings and keepalives. A host needs one voice.
+2. A carrier takes only what the host moves in 70 ms, which on these slow hosts is presumably one or two gets. How many were combined was not counted.
+3. Puts are not combined at all.
