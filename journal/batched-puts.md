@@ -59,15 +59,45 @@ The rest were run in turn with the code from before, under such a load, twice ea
 | A lone started put of 160 bytes, 2 ranks | 3.6; 3.2 | 2.9; 3.1 |
 | Eight started puts of 2 MB, 2 ranks | 45; 51 | 35; 48 |
 
+## On a quiet machine
+
+Release 0.5.0 and c6ac4820 ran c6ac4820's `bench/calls.py` [in turn, three times](cost-of-0.6.0.md#after-batches-and-the-changes-to-flow-control), and every value was checked.
+0.5.0 has no drafts, so it had `--ways one started blocking`. "Alone" is `--ways one --steps 30`, and "2 MiB" is `--ways one --variables 1 --cells 524288 --steps 20`.
+Each figure is one run's median, in ms.
+
+| Way | Build | Stall | Nodes' CPU | A rank's CPU | Read |
+|---|---|---|---|---|---|
+| One call | 0.5.0 | 5.84, 6.60, 6.88 | 61, 61, 58 | 0.76, 0.82, 0.79 | 8.1, 8.3, 11.1 |
+| | c6ac4820 | 5.28, 5.84, 5.51 | 56, 65, 56 | 0.74, 0.78, 0.79 | 8.5, 7.9, 9.4 |
+| A `start_put` for each | 0.5.0 | 487, 511, 549 | 8,382, 8,717, 9,040 | 88, 91, 96 | 21, 20, 20 |
+| | c6ac4820 | 15.9, 15.3, 16.9 | 79, 85, 90 | 5.2, 5.6, 5.7 | 7.5, 8.4, 9.6 |
+| An `add` for each | c6ac4820 | 9.6, 10.2, 11.1 | 72, 79, 84 | 2.8, 2.9, 2.8 | 8.7, 8.4, 13.0 |
+| A blocking put for each | 0.5.0 | 489, 504, 529 | 8,350, 8,485, 8,713 | 85, 89, 95 | 19, 22, 21 |
+| | c6ac4820 | 474, 493, 474 | 7,829, 8,172, 7,922 | 32, 36, 37 | 18, 20, 20 |
+| One call, alone | 0.5.0 | 5.08, 5.57, 5.40 | 48, 48, 52 | 0.75, 0.73, 0.77 | 8.0, 8.8, 8.4 |
+| | c6ac4820 | 5.96, 5.70, 6.25 | 48, 49, 59 | 0.71, 0.72, 0.78 | 7.7, 8.7, 8.7 |
+| One call of 2 MiB | 0.5.0 | 9.64, 9.67, 10.21 | 104, 111, 113 | 1.8, 1.9, 1.9 | 44, 59, 58 |
+| | c6ac4820 | 8.73, 9.49, 10.20 | 105, 105, 110 | 1.8, 1.9, 2.0 | 51, 51, 55 |
+
+| Goal | Measured | |
+|---|---|---|
+| Started puts stall 2 times as long as one call | 3.0, 2.6, 3.1, where 0.5.0 had 83, 77, 80 | Missed |
+| They take 2 times its CPU on the nodes | 1.4, 1.3, 1.6, where 0.5.0 had 138, 144, 156 | Met |
+| Adds cost 1.2 times one call | Stall 1.8, 1.8, 2.0; the nodes' CPU 1.3, 1.2, 1.5 | Missed |
+| Blocking puts are 3 times as fast as in 0.5.0 | 1.06 at the median | Missed |
+| One call is no slower | Among the other ways it stalls 17% less, and alone 10% more, each in all three pairs | Not shown |
+
+Started puts stall a 32nd as long as they did. A rank's CPU for blocking puts fell by 60%, but the nodes' hardly did, and that is seven times all the ranks'.
+
 ## What stands in the way
 
-No goal is met. One call's 300 pieces cost a rank 0.24 ms, and 300 adds cost it 1.2 ms, in a loop with warm caches. So with a stall of about 6 ms for one call on a quiet
+Only the goal for the nodes' CPU is met. One call's 300 pieces cost a rank 0.24 ms, and 300 adds cost it 1.2 ms, in a loop with warm caches. So with a stall of about 6 ms for one call on a quiet
 machine, the client alone makes a draft about 1.2 times that, before the ledger has done anything for each member.
 
 A profile of started puts is flat: 35% the client and its binding, 30% Python, 20% the C library, most of it `malloc`, and 11% the kernel. No function of the client has 2%. Each put still has its
 own operation, coroutine, layout and contents. The next steps are to keep those from one step to the next, as `PastPut` does for a large put, and to move `PendingPut` into the extension.
 
-A blocking put gained 1.3 to 1.5 times, not 3. It must still be stored twice and committed on every node before the next can begin. Only combining the commits of different ranks can share that.
+A blocking put gained 1.3 to 1.5 times with 8 ranks under load, and 1.06 with 32 on a quiet machine, not 3. It must still be stored twice and committed on every node before the next can begin. Only combining the commits of different ranks can share that.
 
 ## In the simulator
 

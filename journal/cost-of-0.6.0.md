@@ -1,5 +1,10 @@
 # What the fixes of 0.6.0 cost
 
+**At c6ac4820, Tidewater's first step stalls a third as long as in 0.5.0, but its later steps stall 13% longer, and `bulk` is 9% slower.**
+Against the baseline, `bulk` and `tiny` are 38 to 51% faster, and Tidewater is 6 to 11% slower.
+
+## After the first fixes
+
 Jobs' names, the fixes of 0.5.0's losses and the client's layers together cost nothing that three runs can show. No fix was timed by itself.
 
 Release 0.5.0 (7952e1ee) and 07b263ba ran in turn on a quiet machine of 32 AMD EPYC cores, with no round to warm up:
@@ -14,4 +19,67 @@ Release 0.5.0 (7952e1ee) and 07b263ba ran in turn on a quiet machine of 32 AMD E
 | `tidewater-one-machine` | 0.5.0 | 2.69, 2.79, 2.81 | 680, 635, 629 | 897, 886, 787 |
 | | 07b263ba | 2.68, 2.85, 2.82 | 612, 636, 689 | 889, 721, 735 |
 
-The slow first step of [0.5.0](cost-of-0.5.0.md) is not in these figures, and nothing was done about it.
+The slow first step of [0.5.0](cost-of-0.5.0.md) is not in these figures, and nothing had yet been done about it.
+
+## After batches and the changes to flow control
+
+Release builds of 0.5.0 (7952e1ee) and c6ac4820 ran in turn, 0.5.0 first, three times, with no round to warm up. The virtual machine had 32 AMD EPYC cores
+and ran nothing else, and its cores waited under 2 s in all for their host in each turn. A turn was `sluice bench bench/workloads/NAME.json --json` for each
+workload, and then [`bench/calls.py`](batched-puts.md#on-a-quiet-machine). c6ac4820's went on with [`bare_cycle`](trials/rooflines/bare_cycle.cpp) in Tidewater's shape,
+[the netCDF layer](netcdf-layer.md#speed) and [the dataset](one-dataset.md#speed). Every run verified.
+
+| Workload | Build | GB/s in each run | Median | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|---|---|---|---|
+| `tidewater-one-machine` | 0.5.0 | 3.23, 3.18, 2.98 | 3.18 | 559, 560, 606 | 633, 668, 752 | 3,885, 3,746, 3,685 |
+| | c6ac4820 | 3.17, 2.91, 3.08 | 3.08 | 608, 680, 632 | 692, 751, 675 | 1,237, 1,331, 1,131 |
+| | `bare_cycle` | 6.23, 6.43, 6.46 | 6.43 | | | |
+| `bulk` | 0.5.0 | 9.81, 9.28, 9.56 | 9.56 | 85, 95, 88 | 107, 109, 108 | 67, 72, 76 |
+| | c6ac4820 | 8.71, 9.20, 8.37 | 8.71 | 97, 85, 105 | 118, 113, 123 | 62, 69, 71 |
+| `tiny` | 0.5.0 | 0.211, 0.216, 0.221 | 0.216 | 4.1, 4.1, 4.1 | 11.2, 6.3, 6.4 | 12.8, 12.9, 13.7 |
+| | c6ac4820 | 0.230, 0.193, 0.219 | 0.219 | 3.9, 4.5, 4.0 | 7.7, 8.0, 6.1 | 17.9, 17.0, 12.0 |
+
+| Goal | Measured | |
+|---|---|---|
+| Tidewater at 80% of `bare_cycle`'s rate | 51, 45 and 48% | Missed |
+| Its first stall at most 2 times its median | 2.03, 1.96 and 1.79, where 0.5.0 had 6.1 to 6.9. In the quiet series below, 2.29, 2.50 and 2.07 | Narrowly missed |
+| From 2 MiB a rank, at most 3% slower than 0.5.0 | One put of 2 MiB stalls 2% less. `bulk`, with 32 MiB, is 9% slower | Missed for `bulk` |
+
+Every run of `bulk` was slower than every run of 0.5.0's, and every median stall of Tidewater was longer. So Tidewater's rate has not come back
+from [the loss of 0.5.0](cost-of-0.5.0.md), though its first step has. Neither cost was traced, and the order was not reversed.
+On the next quiet machine c6ac4820 ran `bulk` at 9.14 to 9.83 GB/s, with no 0.5.0 beside it, so that loss needs a longer series to size it.
+
+## Against the baseline
+
+[The baseline](baseline.md), 280226d, and c6ac4820 ran in turn by the same method, on another machine, whose cores waited at most 1.1 s in a turn. Every run verified.
+The baseline has only ramps, and does not pack. c6ac4820 ran with its default values, and with `--values noise`, as [0.4.0 did](figures-of-0.4.0.md#three-commits-in-turn).
+Both cost more to make and check than ramps.
+
+| Workload | Build and values | GB/s in each run | Median, against the baseline's | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|--:|---|---|---|
+| `tidewater-one-machine` | 280226d | 3.33, 3.46, 3.53 | | 584, 537, 481 | 642, 698, 578 | 1,220, 741, 694 |
+| | c6ac4820, default | 3.16, 3.02, 3.08 | -11% | 585, 631, 620 | 680, 730, 688 | 1,342, 1,574, 1,283 |
+| | c6ac4820, noise | 3.27, 3.31, 3.20 | -6% | 604, 581, 592 | 623, 609, 637 | 1,140, 1,220, 1,167 |
+| `bulk` | 280226d | 6.67, 6.22, 6.67 | | 138, 154, 141 | 166, 174, 162 | 96, 96, 100 |
+| | c6ac4820, default | 9.83, 9.14, 9.25 | +39% | 89, 97, 95 | 99, 106, 120 | 62, 75, 71 |
+| | c6ac4820, noise | 9.28, 9.23, 8.97 | +38% | 89, 95, 96 | 105, 113, 125 | 71, 78, 70 |
+| `tiny` | 280226d | 0.134, 0.142, 0.142 | | 6.7, 6.6, 6.6 | 69, 42, 32 | 91, 36, 61 |
+| | c6ac4820, default | 0.220, 0.213, 0.207 | +51% | 4.0, 4.1, 4.2 | 5.6, 5.9, 6.7 | 13, 12, 14 |
+| | c6ac4820, noise | 0.211, 0.211, 0.212 | +49% | 4.1, 4.2, 4.1 | 6.5, 7.3, 6.9 | 13, 13, 14 |
+
+That was the second try. **The first one's machine was not quiet**, so prefer the figures above: its cores waited 188, 48 and 122 s in the baseline's turns,
+and 227, 235 and 161 s in c6ac4820's, which had three times as many runs. It also had `--values ramps` with `SLUICE_PACKING=off`. Every run verified.
+
+| Workload | Build and values | GB/s in each run | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|---|---|---|
+| `tidewater-one-machine` | 280226d | 2.13, 2.74, 2.55 | 938, 704, 692 | 1,188, 782, 805 | 1,886, 1,018, 1,042 |
+| | c6ac4820, default | 2.45, 2.23, 2.78 | 745, 884, 674 | 976, 996, 855 | 1,694, 1,735, 2,078 |
+| | c6ac4820, ramps | 2.78, 2.54, 3.04 | 680, 749, 604 | 749, 826, 685 | 1,630, 2,205, 1,238 |
+| | c6ac4820, noise | 2.49, 2.84, 2.55 | 758, 686, 724 | 943, 759, 827 | 1,746, 1,513, 1,470 |
+| `bulk` | 280226d | 5.24, 6.55, 5.40 | 182, 145, 185 | 205, 159, 199 | 120, 80, 125 |
+| | c6ac4820, default | 7.46, 7.95, 9.11 | 117, 104, 84 | 154, 134, 106 | 84, 88, 76 |
+| | c6ac4820, ramps | 8.90, 7.13, 7.93 | 96, 129, 112 | 120, 151, 145 | 74, 91, 78 |
+| | c6ac4820, noise | 6.65, 6.22, 7.31 | 130, 148, 125 | 154, 172, 137 | 92, 98, 80 |
+| `tiny` | 280226d | 0.055, 0.110, 0.058 | 17.9, 8.5, 16.7 | 48, 57, 71 | 62, 53, 76 |
+| | c6ac4820, default | 0.127, 0.100, 0.203 | 7.0, 9.0, 4.3 | 14, 17, 7.9 | 18, 23, 21 |
+| | c6ac4820, ramps | 0.118, 0.112, 0.144 | 7.9, 7.7, 6.2 | 14, 14, 10 | 16, 33, 18 |
+| | c6ac4820, noise | 0.087, 0.192, 0.097 | 10.3, 4.6, 9.2 | 17, 8.6, 17 | 32, 21, 32 |

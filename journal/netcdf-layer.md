@@ -121,6 +121,16 @@ loopback. No link of a fixed rate was tried.
 | A classic file, with `fsync` | 48 (38 to 50) | 42 (40 to 47) |
 | netCDF-4, deflated at level 1 | 295 (240 to 340) | 304 (286 to 338) |
 
+c6ac4820 then ran the ocean's temperatures three times on [a quiet machine](cost-of-0.6.0.md#after-batches-and-the-changes-to-flow-control), with four nodes of 1 GiB and no flash.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| Sluice's own blocking put | 13.6 (13.2 to 14.8) | 15.4 (14.1 to 15.5) | 15.1 (15.0 to 21.7) |
+| The layer, with a sync after each record | 18.8 (18.0 to 19.0) | 17.9 (17.5 to 18.6) | 19.3 (17.3 to 20.9) |
+| The layer, with none | 2.2 (2.1 to 2.2) | 2.2 (2.1 to 2.5) | 2.5 (2.4 to 2.6) |
+| A classic file, with `fsync` | 30.2 (27.6 to 32.3) | 31.1 (29.0 to 32.7) | 29.3 (28.3 to 29.5) |
+| netCDF-4, deflated at level 1 | 260 (256 to 266) | 265 (261 to 268) | 268 (264 to 279) |
+
 Without a sync the stall is one copy of the record. With one it is that copy and then the put, which should be 1.1 to 1.15 of
-the put alone. We saw 0.9 and 1.4, and the noise hides which is right. Sending each variable as it becomes whole would hide the
+the put alone. We saw 0.9 and 1.4 under load, and 1.38, 1.16 and 1.28 on the quiet machine. Sending each variable as it becomes whole would hide the
 copy, but a record may be overwritten until it is complete. A rank that wrote records of 32 MiB grew by 2.2 of them.

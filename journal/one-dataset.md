@@ -43,6 +43,28 @@ From `bench/dataset_rate.py`, with four nodes on a machine of 32 cores under a l
 A small step pays a further 0.5 to 2 ms, which was not profiled. A live point is a get of one element. In an archive it costs
 the block that holds it, which is about 1 MiB.
 
+c6ac4820 then ran it three times on [a quiet machine](cost-of-0.6.0.md#after-batches-and-the-changes-to-flow-control), with four nodes of 1 GiB and no flash.
+
+| | By a get, ms | Through xarray, ms |
+|---|---|---|
+| A step of 32 MiB | 10.2, 10.4, 12.0 | 10.8, 12.2, 14.4 |
+| Opening 2 such steps | | 5.7, 5.2, 7.1 |
+| One point of each of those | | 1.1, 1.4, 1.7 |
+| A step of 256 KiB | 0.50, 0.60, 0.64 | 0.90, 1.38, 1.30 |
+| Opening 1,000 such steps | | 183, 192, 201 |
+| One point of each of those | | 167, 172, 182 |
+
+So the engine costs a large step 6 to 20%, which the load had hidden. The same runs put a record of 16 MiB, with a grid of that size:
+
+| The grid | First step, ms | Later steps' median, ms |
+|---|---|---|
+| None | 13.0, 11.7, 11.7 | 11.1, 9.8, 10.8 |
+| A plain array | 19.9, 17.7, 21.2 | 12.9, 11.6, 12.7 |
+| Fixed, and put once | 40.7, 36.9, 40.2 | 12.9, 12.1, 13.3 |
+| Fixed, and given in every step | 32.1, 31.1, 33.4 | 14.1, 12.9, 14.1 |
+
+On loopback, fixing this smooth grid shortens no stall, and it makes the first one up to twice as long. No capped link was tried.
+
 ## What went wrong
 
 - A drawn index found that the adapter in Debian 12's xarray reads `[5::-3]` one place off. The engine does its own slices.
