@@ -103,6 +103,9 @@ I had expected the header to halve the time. The tenth that compiled libraries s
 On a slower kind of machine a run took 50 minutes, and AddressSanitizer's tests 39,000 of its 88,000 CPU seconds. The simulated tests take about 2,900 s in the plain build on a busy machine, and about two thirds of that is in further seeds of one test, or in a few tests of many nodes.
 So AddressSanitizer now runs only seeds 0 and 1 of each, and not those few. The `Makefile` names them. Every test still runs in the plain build, but a dangling reference that only a later seed reaches would now be missed. Before a release, run `ctest --test-dir build-asan` whole.
 
+A run at c6ac4820 then took 34 min 43 s in a fresh clone, with the packages and the earlier releases already there. AddressSanitizer's tests took 25,000 CPU seconds, where I had expected 12,000, so they are still the largest stage.
+That machine also compiled a quarter faster than the one of the 50 minutes, so not all of the gain is from the cut.
+
 Two tests had failed once each, and neither was only the test's fault:
 
 - `discard-on-exit` let go of an arena as soon as a mount covered `/dev/shm`, which frees it if its node has died. The test passed while the next job looked within 200 ms. It now waits a second, and fails on the old code.

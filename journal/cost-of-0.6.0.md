@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost
 
-**At c6ac4820, Tidewater's first step stalls a third as long as in 0.5.0, but its later steps stall 13% longer, and `bulk` is 9% slower.**
+**At c6ac4820, Tidewater's first step stalls a third as long as in 0.5.0, but in the quietest series its later steps stall 13% longer, and `bulk` is 9% slower.** A noisier one showed neither.
 Against the baseline, `bulk` and `tiny` are 38 to 51% faster, and Tidewater is 6 to 11% slower.
 
 ## After the first fixes
@@ -47,6 +47,16 @@ workload, and then [`bench/calls.py`](batched-puts.md#on-a-quiet-machine). c6ac4
 Every run of `bulk` was slower than every run of 0.5.0's, and every median stall of Tidewater was longer. So Tidewater's rate has not come back
 from [the loss of 0.5.0](cost-of-0.5.0.md), though its first step has. Neither cost was traced, and the order was not reversed.
 On the next quiet machine c6ac4820 ran `bulk` at 9.14 to 9.83 GB/s, with no 0.5.0 beside it, so that loss needs a longer series to size it.
+
+Two more series looked for it, on other machines and with only these two workloads. The first suspect, the commit in which puts go first, shows no cost by itself.
+The second series reversed the order, but its machine was noisy: its cores waited 10 to 223 s in a turn. It shows neither loss, and is too rough to rule them out.
+
+| Build, in the order of a turn | `bulk`, GB/s | Tidewater's median stall, ms |
+|---|---|---|
+| 3289d95b, before puts go first | 10.06, 10.34, 9.52 | 606, 558, 643 |
+| f942ae70, with that | 10.16, 10.13, 10.25 | 565, 676, 592 |
+| c6ac4820 | 7.73, 8.28, 7.40, 6.22, 9.14, 8.63 | 751, 708, 835, 736, 694, 674 |
+| 0.5.0 | 8.53, 5.46, 6.87, 6.84, 8.04, 7.53 | 737, 791, 687, 753, 672, 694 |
 
 ## Against the baseline
 
