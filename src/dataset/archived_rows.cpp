@@ -47,11 +47,17 @@ std::optional<std::vector<ArchivedRow>> RowsOfLog(const fs::path& archive, const
 }
 
 // Rows are logged, then described and then shown, so the reverse order finds all that they need.
-ArchivedRows LoadOnce(const fs::path& archive, Status& status) {
-  ArchivedRows loaded{archive};
+ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& describe,
+                      Status& status) {
+  ArchivedRows loaded{archive, describe};
+  const auto read_shown = [&] {
+    Result<Shown> shown = ReadRecord(Shown::FolderIn(archive), Shown::From);
+    if (shown || !describe || shown.error().code != Code::kUnavailable) return shown;
+    return describe(archive);
+  };
   std::ifstream numbers(archive / "step" / ".zarray");
   const Result<Json> shown_rows = numbers ? Json::parse(numbers).at("shape").at(0) : Json(0);
-  status = ReadRecord(Shown::FolderIn(archive), Shown::From)
+  status = read_shown()
                .and_then([&](Shown shown) {
                  loaded.shown = std::move(shown);
                  return ReadRecord(LogFolderOf(archive));
@@ -66,24 +72,23 @@ ArchivedRows LoadOnce(const fs::path& archive, Status& status) {
                  loaded.attempt = log.at("attempt");
                  loaded.has_missed = !log.value("missed", Json::array()).empty();
                  loaded.log = log;
-                 return ReadRecord(Shown::FolderIn(archive), Shown::From)
-                     .and_then([&](const Shown& again) -> Status {
-                       if (again == loaded.shown) return {};
-                       return Fail(Code::kDataLost, "{} keeps changing", Quoted(archive.native()));
-                     });
+                 return read_shown().and_then([&](const Shown& again) -> Status {
+                   if (again == loaded.shown) return {};
+                   return Fail(Code::kDataLost, "{} keeps changing", Quoted(archive.native()));
+                 });
                });
   return loaded;
 }
 
 }  // namespace
 
-Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive) {
+Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive, const Describe& describe) {
   // A running archive may take rows back meanwhile.
   constexpr int kTries = 5;
   Status status;
   for (int each = 0; each < kTries; ++each) {
     try {
-      ArchivedRows loaded = LoadOnce(archive, status);
+      ArchivedRows loaded = LoadOnce(archive, describe, status);
       if (status) return loaded;
     } catch (const Json::exception& error) {
       status = Fail(Damaged(archive, error.what()));

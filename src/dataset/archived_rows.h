@@ -1,6 +1,7 @@
 // An archive as it was at one moment, for a reader that is not its writer.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "dataset/shown.h"
@@ -15,7 +16,11 @@ struct ArchivedRow {
 };
 
 struct ArchivedRows {
-  [[nodiscard]] static Result<ArchivedRows> Load(const std::filesystem::path& archive);
+  // Says what a folder shows that only release 0.5.0 or an earlier one has written.
+  using Describe = std::function<Result<Shown>(const std::filesystem::path& archive)>;
+
+  [[nodiscard]] static Result<ArchivedRows> Load(const std::filesystem::path& archive,
+                                                 const Describe& describe = {});
   // Whether the archive still has just these steps.
   [[nodiscard]] bool IsCurrent() const;
 
@@ -25,6 +30,7 @@ struct ArchivedRows {
                             const Target& piece) const;
 
   std::filesystem::path folder;
+  Describe describe{};
   Shown shown{};
   std::vector<ArchivedRow> rows{};
   // Of the stream that it last followed.

@@ -7,6 +7,7 @@
 #include "dataset/joining.h"
 #include "dataset/outline.h"
 #include "dataset/region.h"
+#include "dataset/roles.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
@@ -15,6 +16,8 @@ namespace sluice::dataset {
 class Dataset::Parts {
  public:
   using Archive = std::shared_ptr<const ArchivedRows>;
+
+  explicit Parts(Archive archive = {}) : archive_(std::move(archive)) {}
 
   // A fixed variable is read from `fixed_row`.
   [[nodiscard]] Status Read(std::size_t variable, std::uint64_t fixed_row,
@@ -58,7 +61,8 @@ class Dataset::Parts {
   [[nodiscard]] Result<Archive> ArchiveNow() const {
     const std::scoped_lock lock(mutex_);
     if (archive_ && archive_->IsCurrent()) return archive_;
-    return ArchivedRows::Load(outline.sources.archive).map([&](ArchivedRows loaded) {
+    const ArchivedRows::Describe describe = archive_ ? archive_->describe : nullptr;
+    return ArchivedRows::Load(outline.sources.archive, describe).map([&](ArchivedRows loaded) {
       return archive_ = std::make_shared<const ArchivedRows>(std::move(loaded));
     });
   }
@@ -69,6 +73,16 @@ class Dataset::Parts {
  private:
   static bool HidesMark(const ArraySpec& variable) {
     return FindAttribute(variable.attributes, "sluice_missing_value") != nullptr;
+  }
+
+  // An archive converts times to the units that it began with, and their bounds with them.
+  [[nodiscard]] bool HasSameUnits(const ArchivedRows& archive) const {
+    return std::ranges::all_of(archive.shown.variables, [&](const ShownVariable& each) {
+      if (!each.array || !IsTime(*each.array)) return true;
+      const auto origin = std::ranges::find(outline.origins, each.array->name, &Origin::array);
+      return origin == outline.origins.end() ||
+             outline.variables[origin - outline.origins.begin()].units == each.array->units;
+    });
   }
 
   static Target RowOf(Target piece, std::size_t each) {
@@ -131,8 +145,8 @@ class Dataset::Parts {
       if (stored == nullptr ? origin.stored.empty() : !archive.Has(*stored, place))
         return FillLacking(number, row, piece);
       // Floats that are stored once have no mark unless they have holes.
-      if (stored != nullptr && stored->stored.dtype == variable.dtype &&
-          stored->stored.fixed == variable.fixed &&
+      if (stored != nullptr && (!origin.stored.empty() || HasSameUnits(archive)) &&
+          stored->stored.dtype == variable.dtype && stored->stored.fixed == variable.fixed &&
           (stored->stored.fill == variable.fill || stored->stored.fill.empty()) &&
           (!HidesMark(stored->stored) || HidesMark(variable) || !variable.fill.empty())) {
         return archive.Read(*stored, place, piece);
@@ -219,6 +233,17 @@ Result<Dataset> Dataset::Open(const Sources& sources, const std::optional<Client
   for (int each = 1; each < kTries && !parts && IsGone(parts.error()); ++each)
     parts = OpenOnce(sources, client, timeout);
   return parts.map([](std::shared_ptr<Parts> opened) { return Dataset(std::move(opened)); });
+}
+
+Result<Dataset> Dataset::Of(const std::shared_ptr<const ArchivedRows>& archive, std::uint64_t first,
+                            std::uint64_t last) {
+  const Sources sources{"", archive->folder, archive->rows.at(first).step,
+                        archive->rows.at(last).step};
+  return OutlineOf(sources, archive.get(), nullptr, {}).map([&](Outline outline) {
+    const auto parts = std::make_shared<Parts>(archive);
+    parts->outline = std::move(outline);
+    return Dataset(parts);
+  });
 }
 
 Bytes Dataset::Save() const { return Encode(parts_->outline); }

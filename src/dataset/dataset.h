@@ -13,6 +13,8 @@
 
 namespace sluice::dataset {
 
+struct ArchivedRows;
+
 struct Sources {
   std::string stream{};   // Empty: the archive alone.
   std::string archive{};  // Its folder. Empty: the live steps alone.
@@ -29,6 +31,9 @@ class Dataset {
   [[nodiscard]] static Result<Dataset> Open(const Sources& sources,
                                             const std::optional<Client>& client,
                                             Timeout timeout = kDefaultTimeout);
+  // Of an archive that is loaded already: its rows from `first` to `last`, by their places there.
+  [[nodiscard]] static Result<Dataset> Of(const std::shared_ptr<const ArchivedRows>& archive,
+                                          std::uint64_t first, std::uint64_t last);
   // The very same rows, in another process of this release.
   [[nodiscard]] Bytes Save() const;
   [[nodiscard]] static Result<Dataset> Restore(ByteView saved, std::optional<Client> client);
