@@ -1,0 +1,156 @@
+#include "dataset/netcdf_form.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "dataset/records.h"
+#include "packing/marks.h"
+#include "packing/unaligned.h"
+
+namespace sluice::dataset {
+namespace {
+
+DType PlainTypeOf(DType dtype) {
+  if (dtype == DType::kBool) return DType::kInt8;
+  if (dtype == DType::kComplex128) return DType::kFloat64;
+  return IsShortFloat(dtype) || dtype == DType::kComplex64 ? DType::kFloat32 : dtype;
+}
+
+// From the end, so that none is overwritten before it is read.
+void WidenShortFloats(DType dtype, ByteSpan floats) {
+  for (std::size_t each = floats.size() / sizeof(float); each-- > 0;) {
+    const std::byte* const narrow = &floats[each * SizeOf(dtype)];
+    const float wide = dtype == DType::kFloat16 ? static_cast<float>(packing::Load<Float16>(narrow))
+                                                : packing::Load<Bfloat16>(narrow);
+    std::memcpy(&floats[each * sizeof wide], &wide, sizeof wide);
+  }
+}
+
+template <std::size_t kSize>
+void ReplaceElements(ByteView old, ByteView mark, ByteSpan values) {
+  for (std::size_t at = 0; at < values.size(); at += kSize) {
+    if (std::memcmp(&values[at], old.data(), kSize) == 0)
+      std::memcpy(&values[at], mark.data(), kSize);
+  }
+}
+
+bool GoesWithoutSaying(DType dtype, ByteView mark) {
+  constexpr long double kDefaultOfFloats = 9.9692099683868690e+36;
+  const long double number = packing::RealOf(dtype, mark);
+  if (dtype == DType::kInt32) return number == -2'147'483'647;
+  if (dtype == DType::kInt64) return number == -9'223'372'036'854'775'806;
+  return std::isnan(number) || number == kDefaultOfFloats;
+}
+
+}  // namespace
+
+int NetcdfTypeOf(DType dtype) {
+  constexpr std::array kTypes{DType::kInt8,    DType::kText,    DType::kInt16, DType::kInt32,
+                              DType::kFloat32, DType::kFloat64, DType::kUint8, DType::kUint16,
+                              DType::kUint32,  DType::kInt64,   DType::kUint64};
+  return static_cast<int>(std::ranges::find(kTypes, dtype) - kTypes.begin()) + 1;
+}
+
+std::string NetcdfName(std::string_view name) {
+  const bool is_utf8 = TextJson(std::string(name)).is_string();
+  std::string legal;
+  for (const char letter : name) {
+    const auto code = static_cast<unsigned char>(letter);
+    const bool is_barred = code < ' ' || letter == '/' || code == 0x7f || (code > '~' && !is_utf8);
+    legal += is_barred ? fmt::format("%{:02X}", code) : std::string(1, letter);
+  }
+  const auto first = static_cast<unsigned char>(legal.c_str()[0]);
+  if (std::isalnum(first) == 0 && first != '_' && first <= '~') legal.insert(0, 1, '_');
+  return legal.ends_with(' ') ? legal + '_' : legal;
+}
+
+std::vector<Attribute> NetcdfAttributes(std::vector<Attribute> attributes) {
+  for (Attribute& each : attributes) {
+    each.name = NetcdfName(each.name);
+    if (each.is_text) continue;
+    if (IsShortFloat(each.dtype)) {
+      each.numbers.resize(2 * each.numbers.size());
+      WidenShortFloats(each.dtype, each.numbers);
+    }
+    each.dtype = PlainTypeOf(each.dtype);
+  }
+  return attributes;
+}
+
+NetcdfForm::NetcdfForm(const ArraySpec& variable, bool is_axis)
+    : read_as_(variable.dtype), shown_(variable), mark_(variable.fill) {
+  shown_.name = NetcdfName(variable.name);
+  shown_.dims = Each(variable.dims, NetcdfName);
+  shown_.dtype = PlainTypeOf(read_as_);
+  if (IsComplex(read_as_)) {
+    shown_.dims.emplace_back("complex");
+    shown_.shape.push_back(2);
+  }
+  std::vector<Attribute>& attributes = shown_.attributes;
+  const auto set = [&](Attribute attribute) {
+    std::erase_if(attributes, [&](const Attribute& each) { return each.name == attribute.name; });
+    attributes.push_back(std::move(attribute));
+  };
+  if (read_as_ != DType::kText) MarkAsTheModelDoes(variable);
+  Bytes fill = mark_;
+  fill.resize(fill.empty() ? 0 : SizeOf(shown_.dtype));
+  if (IsShortFloat(read_as_)) WidenShortFloats(read_as_, fill);
+  const bool is_named = FindAttribute(variable.attributes, "_FillValue") != nullptr;
+  if (!fill.empty() && (is_named || !is_axis || !GoesWithoutSaying(shown_.dtype, fill)))
+    set({.name = "_FillValue", .dtype = shown_.dtype, .numbers = fill});
+  shown_.fill = std::move(fill);
+  if (!variable.units.empty()) set(Attribute::Of("units", variable.units));
+  if (read_as_ == DType::kBool) set(Attribute::Of("dtype", "bool"));
+  if (variable.keep_bits > 0)
+    set(Attribute::Of("quantization_nsb", static_cast<std::int32_t>(variable.keep_bits)));
+  attributes = NetcdfAttributes(std::move(attributes));
+}
+
+// CDO knows only one mark. So if the model names its own, the holes get that one too.
+void NetcdfForm::MarkAsTheModelDoes(const ArraySpec& variable) {
+  std::vector<Attribute>& attributes = shown_.attributes;
+  std::erase_if(attributes, [&](const Attribute& each) {
+    return each.name == "_FillValue" || (each.name == "missing_value" && IsComplex(read_as_));
+  });
+  if (IsComplex(read_as_)) {
+    constexpr float kNan = std::numeric_limits<float>::quiet_NaN();
+    replaced_ = packing::StoredMarks(variable);
+    mark_ = read_as_ == DType::kComplex64 ? FillValue(std::complex<float>(kNan, kNan))
+                                          : FillValue(std::complex<double>(kNan, kNan));
+    return;
+  }
+  if (read_as_ == DType::kBool) return;
+  ArraySpec unfilled = variable;
+  unfilled.fill.clear();
+  const std::vector<Bytes> own = packing::StoredMarks(unfilled);
+  if (!own.empty() && !mark_.empty() && std::ranges::count(own, mark_) == 0)
+    replaced_.push_back(mark_);
+  if (!own.empty()) mark_ = own.front();
+  const auto missing = std::ranges::find(attributes, "missing_value", &Attribute::name);
+  if (missing == attributes.end() || missing->is_text || packing::TypeAsRead(variable) != read_as_)
+    return;
+  Bytes marks;
+  packing::ForEachNumber(&*missing, [&](DType dtype, ByteView mark) {
+    std::ranges::copy(packing::StoredMark(variable, dtype, mark), std::back_inserter(marks));
+  });
+  missing->dtype = read_as_;
+  missing->numbers = std::move(marks);
+  if (missing->numbers.empty()) attributes.erase(missing);
+}
+
+std::size_t NetcdfForm::element_bytes() const {
+  return std::max(SizeOf(read_as_), SizeOf(shown_.dtype));
+}
+
+void NetcdfForm::Translate(ByteSpan values) const {
+  constexpr std::array kBySize{ReplaceElements<1>, ReplaceElements<2>, ReplaceElements<4>,
+                               ReplaceElements<8>, ReplaceElements<16>};
+  const std::size_t size = SizeOf(read_as_);
+  for (const Bytes& old : replaced_)
+    kBySize.at(std::countr_zero(size))(old, mark_,
+                                       values.first(values.size() / element_bytes() * size));
+  if (IsShortFloat(read_as_)) WidenShortFloats(read_as_, values);
+}
+
+}  // namespace sluice::dataset
