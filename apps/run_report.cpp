@@ -53,11 +53,13 @@ LaunchReport ReportOn(const netcdf::LaunchFolder& folder, const netcdf::Settings
   LaunchReport report;
   std::set<std::string> diverted;
   std::set<std::string> matched;
+  std::set<std::string> said;  // Many ranks may tell the same.
   for (const netcdf::Remark& remark : *remarks) {
     diverted.insert(remark.path);
     matched.insert(remark.pattern);
     if (remark.weight == Weight::kNone) continue;
-    report.lines.push_back(fmt::format("{} {}", Quoted(remark.path), remark.text));
+    std::string line = fmt::format("{} {}", Quoted(remark.path), remark.text);
+    if (said.insert(line).second) report.lines.push_back(std::move(line));
     report.cut_short |= remark.weight == Weight::kFailure;
   }
   report.has_failed = report.cut_short || matched.empty();

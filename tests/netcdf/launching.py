@@ -28,7 +28,7 @@ PYTHONS = [
 
 # What the tests' small models begin with.
 MODEL = """
-import os, signal, sys
+import atexit, os, signal, sys
 import netCDF4, numpy as np
 
 def create(path="his.nc", format="NETCDF3_64BIT_OFFSET", depth=5.0):

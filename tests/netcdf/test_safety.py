@@ -251,3 +251,65 @@ def test_xarray_saves_a_variable_that_has_only_a_missing_value() -> None:
     program = "f = create(); f['u'].missing_value = np.float32(-1); write(f, 0, 1); f.close()"
     launch(model(program), readers=ARCHIVE)
     xarray.open_zarr("out/his.zarr")[["u"]].to_netcdf("copy.nc")
+
+
+# Python closes the file in each: as the exception passes, or as the interpreter ends.
+CUT_SHORT = [
+    "with create() as f: write(f, 0, 1); write(f, 1, 2, 'u'); {end}",
+    "f = create(); write(f, 0, 1); write(f, 1, 2, 'u'); {end}",
+    "f = create(); write(f, 0, 1); write(f, 1, 2, 'u'); atexit.register(f.close); {end}",
+]
+
+
+@pytest.mark.parametrize(
+    ("program", "end", "exits"),
+    [
+        *((program, "1 / 0", 1) for program in CUT_SHORT),
+        (CUT_SHORT[0], "sys.exit(4)", 4),
+        (CUT_SHORT[0], "raise KeyboardInterrupt", 128 + signal.SIGINT),
+    ],
+)
+def test_an_exception_delivers_no_half_record(
+    client: sluice.Client, program: str, end: str, exits: int
+) -> None:
+    said = launch(model(program.format(end=end)), *ARCHIVE, exits=exits)
+    assert series(client) == archived() == [1]
+    assert "not delivered" in said
+    restart = "with netCDF4.Dataset('his.nc', 'a') as f: write(f, len(f['time']), 2)"
+    launch(model(restart), *ARCHIVE)
+    assert series(client, "v") == archived("v") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        *(program.format(end="sys.exit()") for program in CUT_SHORT),
+        "with create() as f: write(f, 0, 1); write(f, 1, 2, 'u')\n1 / 0",
+        f"try:\n {CUT_SHORT[0].format(end='1 / 0')}\nexcept: pass\nleg([1], 'his2.nc'); 1 / 0",
+    ],
+)
+def test_a_program_that_survives_its_close_delivers_the_record(
+    client: sluice.Client, program: str
+) -> None:
+    launch(model(program), exits=int(program.endswith("1 / 0")))
+    assert series(client, "u") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "first", ["leg([1, 2])", "f = create(); write(f, 0, 1); write(f, 1, 2); f.sync(); crash()"]
+)
+def test_a_kept_file_that_was_replaced_is_not_the_streams(
+    client: sluice.Client, first: str
+) -> None:
+    crashes = "crash" in first
+    launch(model(first), "--keep-files", exits=KILLED * crashes)
+    run(*model("leg([7, 8], 'other.nc')"))
+    run("cp", "his.nc", "copy.nc")
+    run("mv" if crashes else "cp", "other.nc", "his.nc")
+    restart = model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 9)")
+    assert "replaced or changed outside" in launch(restart, "--keep-files", exits=1)
+    assert series(client) == [1, 2]
+    if not crashes:
+        run("mv", "copy.nc", "his.nc")
+        launch(restart, "--keep-files")
+        assert series(client) == [1, 9]

@@ -73,7 +73,6 @@ def test_a_failure_delivers_no_part(client: sluice.Client, calls: str, why: str)
     assert series(client) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rank knows where the holes are")
 def test_holes_in_long_text_have_its_fill_value(client: sluice.Client) -> None:
     calls = """
 call("redef", program.file)
@@ -82,7 +81,22 @@ call("def_dim", program.file, b"letters", ctypes.c_int64(2000), dims[1:].ctypes)
 call("def_var", program.file, b"text", 2, 2, dims.ctypes, ctypes.byref(text))
 call("put_att_text", program.file, text, b"_FillValue", ctypes.c_int64(1), b"-")
 call("enddef", program.file)
+put(1, 0, RANK)
+call("put_vara_text_all", program.file, text, offsets([1, 5 + 3 * RANK]), offsets([1, 2]), b"ab")
 call("close", program.file)
 """
     launch(ranks(2, "-c", MODEL + calls))
-    assert np.asarray(steps_of(client, stream_of())[0]["text"][...]).tobytes() == b"-" * 2000
+    texts = [np.asarray(step["text"][...]).tobytes() for step in steps_of(client, stream_of())]
+    assert texts == [b"-" * 2000, b"-----ab-ab".ljust(2000, b"-")]
+
+
+@pytest.mark.usefixtures("client")
+def test_a_refusal_on_another_rank_fails_the_launch() -> None:
+    calls = """
+if RANK == 1:
+    values, box = np.ones(5), (offsets([1, 0]), offsets([1, 5]))
+    call("iput_vara_double", program.file, 0, *box, values.ctypes, None)
+    assert LIBRARY.ncmpi_cancel(program.file, ALL_REQUESTS, None, None) != 0
+call("close", program.file)
+"""
+    assert "refused a call" in launch(ranks(2, "-c", MODEL + calls), exits=1)

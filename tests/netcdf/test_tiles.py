@@ -197,8 +197,36 @@ def test_dated_tiles_get_no_fixed_values_of_the_last_file(
     assert series(client) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later tile owns the edges")
-def test_the_edges_beside_a_tile_of_land(client: sluice.Client) -> None:
+@pytest.mark.parametrize("order", [[0, 1, 2], [2, 1, 0]])
+def test_the_edges_beside_a_tile_of_land(client: sluice.Client, order: list[int]) -> None:
+    corners = """
+        if kind == "fms":
+            if "Yp1" not in file.dimensions:
+                file.createDimension("Yp1", 4)
+                put("Yp1", "Yp1", ..., np.arange(top, top + 4))
+                file["Yp1"].setncatts(dict(axis="Y", domain_decomposition=[1, 7, top + 1, top + 4]))
+            put("q", ("T", "Yp1", edges), record, 10 * file["Yp1"][:][:, None] + places[edges])
+        put("T", "T", record, time)
+"""
     three = TILES.replace("NumFilesInSet=4", "NumFilesInSet=3")
-    launch(model(f"{three}for n in range(3): tile('fms', n, [1])"), pattern="his*")
-    assert steps_of(client, stream_of())[0]["u"][3, 4] == 134
+    three = three.replace('\n        put("T", "T", record, time)\n', corners)
+    launch(model(f"{three}for n in {order}: tile('fms', n, [1, 2])"), pattern="his*")
+    steps = steps_of(client, stream_of())
+    assert len(steps) == 2
+    for time, step in enumerate(steps, 1):
+        places = 10.0 * np.arange(7)[:, None] + np.arange(9)
+        u, q = 100 * time + places[:6], places
+        u[3:, 5:] = q[4:, 5:] = netCDF4.default_fillvals["f8"]
+        np.testing.assert_array_equal(step["u"], u)
+        np.testing.assert_array_equal(step["q"], q)
+
+
+def test_a_leg_after_a_rewind_decides_anew(client: sluice.Client) -> None:
+    calls = f"""
+patches({QUARTERS[1:]}, [0, 1])
+assert os.system("sluice rewind {stream_of()} 0") == 0
+patches({QUARTERS}, [0, 1])
+patches({QUARTERS[1:]}, [2, 3])
+"""
+    launch(model(PATCHES + calls), rules=PATCH_RULES)
+    assert series(client) == [0, 1, 2, 3]

@@ -9,6 +9,7 @@
 
 #include "format/format.h"
 #include "format/pnetcdf.h"
+#include "layer/unwinding.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -59,10 +60,12 @@ int Enter(const sluice_netcdf_call& call) {
       (call.mode & NC_PERSIST) == 0) {
     return kSluiceNetcdfNotOurs;
   }
+  const bool may_be_failing = PythonMayBeFailing();
   const std::scoped_lock lock(Turn());
   const Result<Process*> process = Process::This();
   if (!process) return Failed(call.path, process.error());
   if (*process == nullptr) return kSluiceNetcdfNotOurs;
+  if (!(*process)->MayBeFailing(may_be_failing)) (*process)->GoOn();
 
   const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange

@@ -2,6 +2,7 @@
 
 #include "format/real_file.h"
 #include "layer/types.h"
+#include "layer/unwinding.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -51,7 +52,7 @@ int With(int id, Body body) {
     return open.Answer(
         Fail(Code::kInvalidArgument, "it was opened before this process was forked"));
   } catch (const std::bad_alloc&) {
-    open.file.place().Tell("memory", Remark::Weight::kFailure, "ran out of memory");
+    open.file.place().TellOfFailure("memory", "ran out of memory");
     return NC_ENOMEM;
   }
 }
@@ -269,10 +270,13 @@ int Sync(int id) {
 }
 
 int Close(int id, void* /*memory*/) {
+  const bool may_be_failing = PythonMayBeFailing();
   return With(id, [&](Diverted& open) {
     int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
-    if (status == NC_NOERR || status == NC_ENOTINDEFINE) status = open.Answer(open.file.Close());
+    if (status == NC_NOERR || status == NC_ENOTINDEFINE)
+      status = open.Answer(open.file.Close(may_be_failing));
     const int closed = TheFormat().library->close(open.real.id());
+    open.file.place().NoteClosed();
     TheFormat().files.erase(id);
     return status != NC_NOERR ? status : closed;
   });

@@ -15,12 +15,12 @@ int Failed(const std::string& path, const Error& error) {
 }
 
 int Failed(const Place& place, const Error& error) {
-  place.Tell("start", Remark::Weight::kFailure, "failed: " + error.message);
+  place.TellOfFailure("start", "failed: " + error.message);
   return Failed(place.stub().path, error);
 }
 
 int Refused(const Place& place, const Error& error) {
-  place.Tell("refusal", Remark::Weight::kFailure, "refused a call: " + error.message);
+  place.TellOfFailure("refusal", "refused a call: " + error.message);
   return Failed(place.stub().path, error);
 }
 

@@ -6,6 +6,7 @@
 
 #include "format/pnetcdf_file.h"
 #include "layer/file.h"
+#include "layer/unwinding.h"
 
 namespace sluice::netcdf {
 namespace pnetcdf {
@@ -267,14 +268,18 @@ void SetIndependent(Diverted& open) {
 }
 
 int Close(void* file) {
+  const bool may_be_failing = PythonMayBeFailing();
   return With(file, [&](Diverted& open) {
     const Driver& real = open.real.driver();
     int status = open.is_defining ? real.enddef(file) : NC_NOERR;
     open.file
         .NoteDefinition();  // ncmpi_copy_att goes to the driver of the file that it copies from.
-    if (status == NC_NOERR) status = open.Answer(open.file.Close());
+    if (status == NC_NOERR) status = open.Answer(open.file.Close(may_be_failing));
+    const Place place = open.file.place();
     Files().erase(file);
-    return FirstFailure(status, real.close(file));
+    status = FirstFailure(status, real.close(file));
+    place.NoteClosed();
+    return status;
   });
 }
 

@@ -9,7 +9,15 @@
 namespace sluice::netcdf {
 namespace {
 
-// `piece` has strides, and `box` lies in it.
+Bytes Packed(const Source& piece) {
+  const auto pattern = geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(piece.dtype));
+  Bytes values(pattern.bytes());
+  geometry::Gather(static_cast<const std::byte*>(piece.data), pattern, 0, values);
+  return values;
+}
+
+}  // namespace
+
 Source Within(Source piece, const Box& box) {
   const auto* data = static_cast<const std::byte*>(piece.data);
   for (std::size_t axis = 0; axis < box.start.size(); ++axis) {
@@ -20,15 +28,6 @@ Source Within(Source piece, const Box& box) {
   piece.box = box;
   return piece;
 }
-
-Bytes Packed(const Source& piece) {
-  const auto pattern = geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(piece.dtype));
-  Bytes values(pattern.bytes());
-  geometry::Gather(static_cast<const std::byte*>(piece.data), pattern, 0, values);
-  return values;
-}
-
-}  // namespace
 
 Result<Bytes> WordOfFirstTile(const fs::path& folder, Timeout patience,
                               const std::function<Bytes()>& speak) {

@@ -10,6 +10,9 @@
 
 namespace sluice::netcdf {
 
+// `piece` has strides, and `box` lies in it.
+[[nodiscard]] Source Within(Source piece, const Box& box);
+
 // Tiles share no communicator. The first to make `folder` speaks, and all get what it said, which
 // must not be empty.
 [[nodiscard]] Result<Bytes> WordOfFirstTile(const fs::path& folder, Timeout patience,

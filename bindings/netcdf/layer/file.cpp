@@ -290,12 +290,14 @@ std::string File::LackOf(std::uint64_t index) const {
 }
 
 Status File::Advance(Occasion occasion) {
+  bool is_in_doubt = false;
   while (!open_.empty()) {
     const auto oldest = open_.find(next_);
     if (!IsComplete(oldest != open_.end() ? &oldest->second : nullptr, occasion)) break;
     Record record = oldest != open_.end() ? std::move(oldest->second) : Record(fixed_.size());
     open_.erase(next_);
-    if (const Status sent = Agreed(Send(record)); !sent) return Break(sent.error());
+    is_in_doubt |= may_be_failing_ && (!IsWhole(record) || MayGrow());
+    if (const Status sent = Agreed(Send(record, is_in_doubt)); !sent) return Break(sent.error());
     spare_ = std::exchange(flying_, std::move(record));
     for (Values& values : spare_) values.Clear();
   }
@@ -340,9 +342,12 @@ Note File::NoteFor(Record& record) {
   return note;
 }
 
-Status File::Send(Record& record) {
+Status File::Send(Record& record, bool is_in_doubt) {
   if (Status bound = Agreed(layout_ ? Status() : Bind()); !bound) return bound;
   if (Status loaded = ReloadFixed(); !loaded) return loaded;
+  for (std::size_t id = 0; shares_ && id < record.size(); ++id) {
+    if (!record[id].whole()) shares_->FillText(next_, id, header_.variables[id]);
+  }
   Note note = NoteFor(record);
   const auto old = replaced_.extract(next_);
   if (old && note.written != Digest() && note.written != old.mapped()) {
@@ -374,7 +379,7 @@ Status File::Send(Record& record) {
   }
   frozen_ = given_ = record.size();
   ++next_;
-  return outlet_->Put(std::move(note), layout_->declaration, pieces).map([&] {
+  return outlet_->Put(std::move(note), layout_->declaration, pieces, is_in_doubt).map([&] {
     if (shares_) shares_->Retire(next_ - 1);
   });
 }
@@ -390,13 +395,30 @@ Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {
     const bool is_hole = !values.touched() && !array.fill.empty();
     if (!part || is_hole || (!variable.has_records && id < given_)) continue;
     std::vector<Source>& copies = array.fixed ? fixed_copies : other_copies;
-    (part->has_copies ? copies : pieces).emplace_back(part->piece).data =
-        values.All(variable).data() + part->offset_bytes;
+    Source piece = part->piece;
+    piece.data = values.All(variable).data() + part->offset_bytes;
+    if (part->has_copies) {
+      copies.push_back(std::move(piece));
+    } else if (Status added = AddWithEdges(piece, variable, pieces); !added) {
+      return added;
+    }
   }
   return outlet_->fixed_claims().Add(fixed_copies, pieces).and_then([&] {
     return other_copies.empty() ? Status()
                                 : outlet_->ClaimsOf("record", step).Add(other_copies, pieces);
   });
+}
+
+// Each stretch of a shared line of edges, and each corner, comes from the first tile to ask for it.
+Status File::AddWithEdges(const Source& piece, const Variable& variable,
+                          std::vector<Source>& pieces) {
+  for (const Stretch& stretch : StretchesOf(piece.box, variable, tile_)) {
+    const Result<bool> is_own =
+        stretch.shared_as.empty() ? true : outlet_->Takes(stretch.shared_as);
+    if (!is_own) return Fail(is_own.error());
+    if (*is_own) pieces.push_back(Within(piece, stretch.box));
+  }
+  return {};
 }
 
 // A restart finds them there. A file that is one step would be written out whole.
@@ -421,7 +443,7 @@ Status File::Save(Occasion occasion) {
   const bool has_values = shares_ ? was_written_ && occasion == Occasion::kClose
                                   : std::ranges::any_of(fixed_, &Values::touched);
   if (IsOneStep() && !first_step_ && has_values && IsComplete(&fixed_, occasion)) {
-    saved = Agreed(Send(fixed_));
+    saved = Agreed(Send(fixed_, may_be_failing_));
   }
   saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
               .and_then([&] { return Agreed(KeepFixed()); })
@@ -439,7 +461,9 @@ Status File::Sync() {
   return {};
 }
 
-Status File::Close() {
+Status File::Close(bool python_may_be_failing) {
+  may_be_failing_ = place_.process().MayBeFailing(python_may_be_failing);
+  if (shares_) may_be_failing_ = shares_->team().FirstThat(may_be_failing_).has_value();
   return Save(Occasion::kClose).map([&] {
     TellWhatIsUnsent();
     place_.Tell(kOpen, Weight::kNone);
@@ -485,12 +509,12 @@ void File::Abandon() {
 }
 
 Status File::Break(const Error& error) {
-  place_.Tell(kOpen, Weight::kFailure, "failed: " + error.message);
+  place_.TellOfFailure(kOpen, "failed: " + error.message);
   return health_ = Fail(error);
 }
 
 Error File::Refuse(Error error) {
-  place_.Tell("refusal", Weight::kFailure, "refused a write: " + error.message);
+  place_.TellOfFailure("refusal", "refused a write: " + error.message);
   return error;
 }
 

@@ -44,7 +44,8 @@ class File {
 
   // Every complete record is saved when these succeed.
   [[nodiscard]] Status Sync();
-  [[nodiscard]] Status Close();
+  // If the program may be failing, what only the close completes waits until it has survived.
+  [[nodiscard]] Status Close(bool python_may_be_failing);
   // For a file that is not closed. It does not use the skeleton.
   void Abandon();
 
@@ -72,8 +73,10 @@ class File {
   [[nodiscard]] bool IsComplete(const Record* record, Occasion occasion) const;
   [[nodiscard]] std::string LackOf(std::uint64_t index) const;
   [[nodiscard]] Status Advance(Occasion occasion);
-  [[nodiscard]] Status Send(Record& record);
+  [[nodiscard]] Status Send(Record& record, bool is_in_doubt);
   [[nodiscard]] Status AddPieces(Record& record, Step step, std::vector<Source>& pieces);
+  [[nodiscard]] Status AddWithEdges(const Source& piece, const Variable& variable,
+                                    std::vector<Source>& pieces);
   [[nodiscard]] Note NoteFor(Record& record);
   [[nodiscard]] Digest FixedValues();
   [[nodiscard]] Status KeepFixed();
@@ -116,6 +119,7 @@ class File {
   Record flying_;
   Record spare_;
   bool has_warned_ = false;
+  bool may_be_failing_ = false;
   Status health_;
 };
 

@@ -98,7 +98,7 @@ Layout Layout::Of(const Header& header, const Tile& tile, const Team& team) {
   for (std::size_t id = 0; id < header.variables.size(); ++id) {
     const Variable& variable = header.variables[id];
     if (Shares::IsSpread(variable) || team.rank() > 0) layout.parts[id].reset();
-    // No rank knows where the holes are, so none can fill them.
+    // No rank knows where the holes are. Text is filled as in Shares::FillText.
     if (Shares::IsSpread(variable) && variable.has_records) {
       layout.declaration.arrays[id].fill =
           variable.dtype == DType::kText ? Bytes(1) : variable.fill;

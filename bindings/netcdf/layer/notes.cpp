@@ -55,6 +55,7 @@ Status Notes::Reconcile(const wire::StreamImage& image) {
   for (const wire::StepImage& live : image.steps | std::views::reverse) {
     if (!live.complete && live.step + 1 == End()) notes_.pop_back();
   }
+  while (!notes_.empty() && notes_.back().is_in_doubt && End() > image.end) notes_.pop_back();
   if (!notes_.empty() && !notes_.back().is_saved && End() > image.end) notes_.pop_back();
   return {};
 }
@@ -67,6 +68,7 @@ Status Notes::Rewrite(core::Epoch epoch) {
   for (Note& note : notes_) {
     note.epoch = epoch;
     note.is_saved = true;
+    note.is_in_doubt = false;
   }
   return Write(notes_, Writing::kReplace);
 }
@@ -78,6 +80,16 @@ Status Notes::Append(Note note) {
 Status Notes::MarkLastSaved() {
   if (notes_.empty() || std::exchange(notes_.back().is_saved, true)) return {};
   return Write({notes_.back()}, Writing::kAppend);
+}
+
+Status Notes::Confirm() {
+  std::vector<Note> confirmed;
+  for (Note& note : notes_) {
+    if (!std::exchange(note.is_in_doubt, false)) continue;
+    note.is_saved = true;
+    confirmed.push_back(note);
+  }
+  return Write(confirmed, Writing::kAppend);
 }
 
 Status Notes::Write(const std::vector<Note>& notes, Writing how) const {

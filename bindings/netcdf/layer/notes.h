@@ -22,7 +22,8 @@ struct Note {
   std::string launch{};
   std::uint32_t tiles = 1;
   core::Epoch epoch = 0;
-  bool is_saved = false;  // So is any that another follows.
+  bool is_saved = false;     // So is any that another follows.
+  bool is_in_doubt = false;  // Its put had no seal.
   std::optional<Time> time{};
   std::uint64_t variables = 0;  // How many the file had then.
   Digest definitions{};
@@ -51,6 +52,8 @@ class Notes {
   [[nodiscard]] Status Rewrite(core::Epoch epoch);
   [[nodiscard]] Status Append(Note note);
   [[nodiscard]] Status MarkLastSaved();
+  // Those that were in doubt have been sealed.
+  [[nodiscard]] Status Confirm();
 
  private:
   explicit Notes(fs::path path) : path_(std::move(path)) {}

@@ -127,21 +127,32 @@ Result<Step> Outlet::Decide(const Start& start, const Notes& notes) {
 }
 
 // One tile must rewind before any opens its writer, so the first to come decides for all.
-Result<Step> Outlet::DecideOnce(const Start& start) {
+Result<Outlet::Decision> Outlet::DecisionOfLeg(const Start& start) {
   // It tells this leg from the launch's earlier ones, of which those with fewer tiles lacked some.
   const auto put_before = std::ranges::count_if(notes_.all(), [&](const Note& note) {
     return note.launch == process_.settings().launch && note.tiles == tiles_;
   });
-  const Result<Bytes> word = WordOfFirstTile(PathInLaunch("start", put_before), patience_, [&] {
-    // Every leg had the first tile.
-    const Result<Step> step =
-        NotesOfFirstRank().and_then([&](const Notes& notes) { return Decide(start, notes); });
-    return Encode(Decision{step.value_or(0), step ? "" : step.error().message});
-  });
-  const Result<Decision> decision =
-      word.and_then([](const Bytes& bytes) { return Decode<Decision>(bytes); });
+  // A rewind lowers that count, so a decision holds only in the attempt that it left.
+  for (std::uint64_t turn = 0;; ++turn) {
+    Result<Decision> decision =
+        WordOfFirstTile(PathInLaunch("start", turn, put_before), patience_, [&] {
+          // Every leg had the first tile.
+          const Result<Step> step =
+              NotesOfFirstRank().and_then([&](const Notes& notes) { return Decide(start, notes); });
+          return Encode(Decision{step.value_or(0), step ? "" : step.error().message,
+                                 Image().value_or(wire::StreamImage()).epoch});
+        }).and_then([](const Bytes& word) { return Decode<Decision>(word); });
+    if (!decision) return decision;
+    const Result<wire::StreamImage> now = Image();
+    if (!now) return Fail(now.error());
+    if (core::AttemptOf(now->epoch) == core::AttemptOf(decision->epoch)) return decision;
+  }
+}
+
+Result<Step> Outlet::DecideOnce(const Start& start) {
+  const Result<Decision> decision = DecisionOfLeg(start);
   if (!decision) return Fail(decision.error());
-  const auto& [step, refusal] = *decision;
+  const auto& [step, refusal, epoch] = *decision;
   if (!refusal.empty()) return Fail(Code::kConflict, "{}", refusal);
   if (start.step.value_or(step) == step) return step;
   return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
@@ -197,38 +208,80 @@ Status Outlet::Open(Step step, const std::string& archive) {
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   has_opened_ = true;
-  if (!fixed_claims_) fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
   notes_.DropFrom(step);
   if (follows_) return {};
   return Image()
-      .and_then(
-          [&](const wire::StreamImage& image) { return notes_.Rewrite(epoch_ = image.epoch); })
+      .and_then([&](const wire::StreamImage& image) {
+        epoch_ = image.epoch;
+        if (!fixed_claims_) {
+          fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
+          edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), step);
+        }
+        return notes_.Rewrite(epoch_);
+      })
       .and_then([&] {
         return process_.folder().Announce({stream_, archive});
       });
 }
 
 Claims Outlet::ClaimsOf(std::string_view kind, Step step) const {
-  return {PathInLaunch(kind, step), tile_, patience_};
+  return {PathInLaunch(kind, core::AttemptOf(epoch_), step), tile_, patience_};
 }
 
-fs::path Outlet::PathInLaunch(std::string_view kind, std::uint64_t number) const {
+Result<bool> Outlet::Takes(const std::string& part) {
+  if (const auto known = taken_.find(part); known != taken_.end()) return known->second;
+  const Bytes own = Encode(tile_);
+  return WordOfFirstTile(fmt::format("{}-{}", edges_folder_.native(), FileNameFor(part)), patience_,
+                         [&]() -> const Bytes& { return own; })
+      .map([&](const Bytes& first) { return taken_[part] = first == own; });
+}
+
+fs::path Outlet::PathInLaunch(std::string_view kind, std::uint64_t turn,
+                              std::uint64_t number) const {
   return process_.folder().path() /
-         fmt::format("{}-{}-{}-{}", kind, FileNameFor(stream_), tiles_, number);
+         fmt::format("{}-{}-{}-{}-{}", kind, FileNameFor(stream_), tiles_, turn, number);
 }
 
-Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> pieces) {
-  if (Status saved = AwaitPut(); !saved) return saved;
+Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> pieces,
+                   bool is_in_doubt) {
+  if (Status saved = is_in_doubt ? AwaitPut() : Confirm().and_then([&] { return AwaitPut(); });
+      !saved)
+    return saved;
   const Step step = note.step;
   if (step < notes_.End() || !writer_) {
     return Fail(Code::kConflict, "another file has gone on with its stream, {}", Quoted(stream_));
   }
   note.epoch = epoch_;
   note.tiles = tiles_;
+  note.is_in_doubt = is_in_doubt;
   if (health_ = notes_.Append(std::move(note)); !health_) return health_;
   declaration.consumers = process_.settings().consumers;
-  put_ = writer_->StartPut(step, declaration, pieces, {.timeout = patience_});
+  put_ = writer_->StartPut(step, declaration, pieces, {.seal = !is_in_doubt, .timeout = patience_});
+  if (is_in_doubt) in_doubt_.push_back(step);
+  if (is_in_doubt && in_doubt_.size() == 1) TellOfDoubts();
   return {};
+}
+
+Status Outlet::Confirm() {
+  if (in_doubt_.empty() || !writer_ || !AwaitPut()) return health_;
+  for (const Step step : in_doubt_) {
+    if (health_ = writer_->Put(step, {}, {.timeout = patience_}); !health_) return health_;
+  }
+  in_doubt_.clear();
+  TellOfDoubts();
+  return health_ = notes_.Confirm();
+}
+
+void Outlet::TellOfDoubts() const {
+  Remark remark{fmt::format("doubt {} {}", tile_, stream_), stream_, ""};
+  if (!in_doubt_.empty()) {
+    remark.weight = Remark::Weight::kFailure;
+    remark.text = fmt::format(
+        "was closed as its program failed, so its unfinished records, from step {} on, were not "
+        "delivered",
+        in_doubt_.front());
+  }
+  process_.Tell(remark);
 }
 
 Status Outlet::AwaitPut() {
@@ -242,7 +295,7 @@ Status Outlet::Flush() {
 }
 
 void Outlet::End(bool has_succeeded) {
-  if (!writer_ || !Flush() || !has_succeeded) return;
+  if (!writer_ || !Flush() || !has_succeeded || !Confirm()) return;
   std::ignore = writer_->Detach();  // Otherwise it counts as lost, until the stream is closed.
   writer_.reset();
 }

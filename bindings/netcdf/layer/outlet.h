@@ -39,8 +39,13 @@ class Outlet {
   // For a tile that has begun. Those of a fixed array hold for as long as its writer does.
   [[nodiscard]] Claims& fixed_claims() { return *fixed_claims_; }
   [[nodiscard]] Claims ClaimsOf(std::string_view kind, Step step) const;
+  // Whether this tile is the first to ask for that part of the grid.
+  [[nodiscard]] Result<bool> Takes(const std::string& part);
   // Waits for the last put, and starts this one. The pieces must stay until the next call returns.
-  [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces);
+  // A record that is in doubt is saved, but no reader gets it before Confirm.
+  [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces,
+                           bool is_in_doubt);
+  [[nodiscard]] Status Confirm();
   // Waits for the last put. Once one has failed, so does every call.
   [[nodiscard]] Status Flush();
   void End(bool has_succeeded);
@@ -49,6 +54,7 @@ class Outlet {
   struct Decision {
     Step step = 0;
     std::string refusal{};
+    core::Epoch epoch = 0;  // After any rewind that it called for.
   };
 
   Outlet(Process& process, const Client& client, std::string stream, fs::path notes_folder,
@@ -56,6 +62,7 @@ class Outlet {
 
   [[nodiscard]] Result<Step> Decide(const Start& start, const Notes& notes);
   [[nodiscard]] Result<Step> DecideOnce(const Start& start);
+  [[nodiscard]] Result<Decision> DecisionOfLeg(const Start& start);
   [[nodiscard]] Result<Step> BeginTogether(const Start& start);
   [[nodiscard]] Result<Notes> NotesOfFirstRank() const;
   [[nodiscard]] Result<Step> Choose(const Start& start, const Notes& notes, Step cluster_end) const;
@@ -63,7 +70,9 @@ class Outlet {
   [[nodiscard]] Result<wire::StreamImage> Image() const;
   [[nodiscard]] Status Open(Step step, const std::string& archive);
   [[nodiscard]] Status AwaitPut();
-  [[nodiscard]] fs::path PathInLaunch(std::string_view kind, std::uint64_t number) const;
+  [[nodiscard]] fs::path PathInLaunch(std::string_view kind, std::uint64_t turn,
+                                      std::uint64_t number) const;
+  void TellOfDoubts() const;
 
   Process& process_;
   const Client& client_;
@@ -78,7 +87,10 @@ class Outlet {
   core::Epoch epoch_ = 0;
   std::optional<Writer> writer_;
   std::unique_ptr<Claims> fixed_claims_;
+  fs::path edges_folder_;
+  std::map<std::string, bool> taken_;
   std::optional<Pending<void>> put_;
+  std::vector<Step> in_doubt_;
   Status health_;
 };
 

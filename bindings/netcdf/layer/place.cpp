@@ -1,6 +1,10 @@
 #include "layer/place.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <fstream>
 
 namespace sluice::netcdf {
 namespace {
@@ -23,6 +27,25 @@ Result<Stub> ReadStub(const fs::path& path) {
     }
     return Fail(Code::kSystem, "its stub, {}, is damaged", Quoted(path.native()));
   });
+}
+
+// Of its length and its two ends, since a program may close a long file after each record.
+Digest ContentsOf(const fs::path& path) {
+  std::ifstream file(path, std::ios::ate);
+  const std::streamoff length = std::max<std::streamoff>(file.tellg(), 0);
+  const std::streamoff end = std::min<std::streamoff>(length, 256 * kKiB);
+  std::string ends(static_cast<std::size_t>(2 * end), '\0');
+  file.seekg(0).read(ends.data(), end).seekg(length - end).read(&ends[ends.size() / 2], end);
+  ends += std::to_string(length);
+  return DigestOf(std::as_bytes(std::span(ends)));
+}
+
+// A deleted file's number is soon used again.
+Digest InodeOf(const fs::path& path) {
+  struct statx found {};
+  ::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found);
+  const bool has_birth = (found.stx_mask & STATX_BTIME) != 0;
+  return {found.stx_ino, has_birth ? HashOf(found.stx_btime.tv_sec, found.stx_btime.tv_nsec) : 0};
 }
 
 }  // namespace
@@ -102,6 +125,7 @@ Status Place::Prepare(const Team* team) {
     stub_.id = Decode<std::string>(team->Broadcast(Encode(stub_.id))).value();
   }
   Status ready = access_ == Access::kCreate && rank_ == 0 ? PrepareNewFile() : Status();
+  if (access_ == Access::kChange && rank_ == 0 && stub_.is_beside_file) ready = ReopenKeptFile();
   return team != nullptr ? team->Agree(ready) : ready;
 }
 
@@ -115,8 +139,30 @@ Status Place::PrepareNewFile() const {
   });
 }
 
-Status Place::ReplaceOldFile() const {
+Status Place::ReopenKeptFile() {
+  const Digest inode = InodeOf(stub_.path);
+  if (stub_.contents != Digest() ? ContentsOf(stub_.path) != stub_.contents
+                                 : inode != stub_.inode) {
+    return Fail(Code::kConflict,
+                "it was replaced or changed outside Sluice, so it no longer stands for the stream "
+                "{}. Put the old file back, or have the program create a new one",
+                Quoted(stub_.stream));
+  }
+  stub_.contents = {};
+  stub_.inode = inode;
+  return WriteStub();
+}
+
+void Place::NoteClosed() const {
+  if (!stub_.is_beside_file || rank_ > 0) return;
+  Place closed = *this;
+  closed.stub_.contents = ContentsOf(stub_.path);
+  std::ignore = closed.WriteStub();  // Otherwise its inode still tells.
+}
+
+Status Place::ReplaceOldFile() {
   if (rank_ > 0) return {};
+  if (stub_.is_beside_file) stub_.inode = InodeOf(stub_.path);
   std::error_code ignored;
   if (IsStub(StubPath())) {
     const Result<Stub> old = ReadStub(StubPath());
@@ -154,6 +200,12 @@ void Place::Tell(std::string_view topic, Remark::Weight weight, std::string text
   if (access_ == Access::kRead || rank_ > 0) return;
   process_->Tell(
       {stub_.id + std::string(topic), stub_.path, rule_.pattern, weight, std::move(text)});
+}
+
+void Place::TellOfFailure(std::string_view topic, std::string text) const {
+  if (access_ == Access::kRead) return;
+  process_->Tell({stub_.id + std::string(topic), stub_.path, rule_.pattern,
+                  Remark::Weight::kFailure, std::move(text)});
 }
 
 Status Place::WriteStub() const {

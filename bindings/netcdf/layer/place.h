@@ -14,6 +14,9 @@ struct Stub {
   std::string stream{};              // Empty until its first record is complete.
   std::uint64_t kept_variables = 0;  // The skeleton has the fixed values of so many.
   bool is_beside_file = false;       // The real file is written too, and is the skeleton.
+  // Such a file is known by its contents while it is closed, and otherwise by its inode.
+  Digest contents{};
+  Digest inode{};
 };
 
 // With its folder's links resolved. Empty for a URL.
@@ -39,12 +42,17 @@ class Place {
   // the stub and the notes from then on.
   [[nodiscard]] Status Prepare(const Team* team);
   // Once the skeleton of a new file is there.
-  [[nodiscard]] Status ReplaceOldFile() const;
+  [[nodiscard]] Status ReplaceOldFile();
   [[nodiscard]] Status NoteKept(std::uint64_t variables);
   [[nodiscard]] Result<Outlet*> OutletFor(const Tile& tile);
 
-  // For the end of the launch. `text` follows the file's name.
+  // Once the skeleton is.
+  void NoteClosed() const;
+
+  // For the end of the launch. `text` follows the file's name. Rank 0 tells for its team,
   void Tell(std::string_view topic, Remark::Weight weight, std::string text = {}) const;
+  // but for what may have happened to one rank alone.
+  void TellOfFailure(std::string_view topic, std::string text) const;
 
  private:
   Place(Process& process, Rule rule, Stub stub, Access access)
@@ -52,6 +60,7 @@ class Place {
 
   [[nodiscard]] fs::path PathOfWhole(const Tile& tile) const;
   [[nodiscard]] Status PrepareNewFile() const;
+  [[nodiscard]] Status ReopenKeptFile();
   [[nodiscard]] Status WriteStub() const;
 
   Process* process_;

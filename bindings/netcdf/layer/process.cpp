@@ -76,7 +76,14 @@ void Process::Tell(const Remark& remark) const {
   if (const Status added = folder_.Add(name_, remark); !added) Say(added.error().message);
 }
 
+void Process::GoOn() {
+  for (const auto& outlet : std::views::values(outlets_)) {
+    if (const Status sealed = outlet->Confirm(); !sealed) Say(sealed.error().message);
+  }
+}
+
 void Process::End(bool has_succeeded) {
+  has_succeeded_ = has_succeeded;
   for (const auto& outlet : std::views::values(outlets_)) outlet->End(has_succeeded);
 }
 

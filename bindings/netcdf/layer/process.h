@@ -35,6 +35,12 @@ class Process {
   [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
 
   void Tell(const Remark& remark) const;
+  // Whether a close may be part of a crash, given what Python says.
+  [[nodiscard]] bool MayBeFailing(bool by_python) const {
+    return has_succeeded_ ? !*has_succeeded_ : by_python;
+  }
+  // The program has outlived such closes, so their records are delivered.
+  void GoOn();
   // Saves what is on its way. After a success, the streams are left for another process.
   void End(bool has_succeeded);
 
@@ -45,6 +51,7 @@ class Process {
   Settings settings_;
   pid_t pid_;
   std::string name_ = DrawRunName();
+  std::optional<bool> has_succeeded_;  // Once it is exiting.
   std::optional<Client> client_;
   std::map<std::pair<std::string, Rank>, std::unique_ptr<Outlet>> outlets_;
 };

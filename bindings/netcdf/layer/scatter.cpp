@@ -76,6 +76,30 @@ Result<Plan> Scatter::PlanOf(const Variable& variable, Plans& known) const {
   return known[key] = plan;
 }
 
+Bytes Scatter::Runs() const {
+  const ByteView bytes = std::as_bytes(std::span(runs_));
+  return {bytes.begin(), bytes.end()};
+}
+
+void Scatter::FillAround(const Variable& variable, ByteView runs) {
+  std::vector<Run> written(runs.size() / sizeof(Run));
+  std::ranges::copy(runs, std::as_writable_bytes(std::span(written)).begin());
+  std::ranges::sort(written, {}, &Run::first);
+  written.push_back({variable.elements(), 0});
+  values_.resize(elements_ * variable.fill.size());
+  std::uint64_t end = 0;
+  for (const Run& run : written) {
+    if (run.first > end) {
+      runs_.push_back({end, run.first - end});
+      elements_ += run.first - end;
+      is_boxed_ = false;
+    }
+    end = std::max(end, run.first + run.count);
+  }
+  while (values_.size() < elements_ * variable.fill.size())
+    values_.insert(values_.end(), variable.fill.begin(), variable.fill.end());
+}
+
 Digest Scatter::DigestOfWhole(const Variable& variable) const {
   const std::size_t width = SizeOf(variable.dtype);
   Bytes whole(variable.bytes());

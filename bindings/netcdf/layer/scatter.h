@@ -23,6 +23,9 @@ class Scatter {
   // As Values::Write.
   [[nodiscard]] bool Write(const Variable& variable, Slab slab, Memory<const std::byte> from);
   [[nodiscard]] Result<Plan> PlanOf(const Variable& variable, Plans& known) const;
+  // Writes the fill value wherever none of `runs` lies, which are several ranks' Runs.
+  [[nodiscard]] Bytes Runs() const;
+  void FillAround(const Variable& variable, ByteView runs);
   // Of a variable that this rank has written whole.
   [[nodiscard]] Digest DigestOfWhole(const Variable& variable) const;
   // They point into this object.

@@ -152,6 +152,16 @@ Result<Digest> Shares::LoadBlocks(const Header& header, Skeleton& skeleton) {
   return team_->Agree(loaded).map([&] { return Digest{sum[0], sum[1]}; });
 }
 
+void Shares::FillText(std::uint64_t record, std::size_t id, const Variable& variable) {
+  if (variable.dtype != DType::kText || variable.fill == Bytes(1) || !variable.has_records ||
+      !IsSpread(variable)) {
+    return;
+  }
+  Scatter& own = open_[record][id].scatter;
+  const Bytes runs = team_->Gather(own.Runs());
+  if (team_->rank() == 0) own.FillAround(variable, runs);
+}
+
 Status Shares::AddPieces(const Header& header, std::uint64_t record, std::size_t first_fixed,
                          std::vector<Source>& pieces) {
   for (const auto& [id, block] : blocks_) {

@@ -49,6 +49,9 @@ class Shares {
   [[nodiscard]] Result<News> Exchange(const Header& header);
   [[nodiscard]] Result<Digest> LoadBlocks(const Header& header, Skeleton& skeleton);
 
+  // Collective. A step's holes in text read as NUL, so rank 0 writes any other fill value out.
+  void FillText(std::uint64_t record, std::size_t id, const Variable& variable);
+
   // Those of the spread variables. They stay until the second Retire from now.
   [[nodiscard]] Status AddPieces(const Header& header, std::uint64_t record,
                                  std::size_t first_fixed, std::vector<Source>& pieces);

@@ -133,7 +133,7 @@ Result<Tile> OfFms(const Header& header, const fs::path& path) {
     for (const Split& cells : std::views::values(tile.splits)) {
       if (edges.direction == cells.direction && edges.start == cells.start &&
           edges.length == cells.length + 1 && edges.owned == cells.owned + 1) {
-        edges = EdgesOf(cells);
+        edges.shares_ends = true;  // The later tile may be left out, as all land.
       }
     }
   }
@@ -197,6 +197,37 @@ Result<Tile> TileOf(const Header& header, const Rule& rule, const fs::path& path
   }
   tile->left_out.insert(rule.left_out.begin(), rule.left_out.end());
   return tile;
+}
+
+std::vector<Stretch> StretchesOf(const Box& box, const Variable& variable, const Tile& tile) {
+  std::vector<Stretch> all{{box}};
+  std::map<std::string, std::size_t> axes;  // By direction.
+  for (std::size_t axis = 0; axis < box.start.size(); ++axis) {
+    const auto split = tile.splits.find(variable.dimensions[axis]);
+    if (split == tile.splits.end()) continue;
+    axes[split->second.direction] = axis;
+    if (!split->second.shares_ends) continue;
+    const std::uint64_t first = box.start[axis];
+    const std::uint64_t last = first + box.count[axis] - 1;
+    for (const Stretch& whole : std::exchange(all, {})) {
+      const auto cut = [&](std::uint64_t start, std::uint64_t count, bool is_line) {
+        if (count == 0) return;
+        Stretch& part = all.emplace_back(whole);
+        part.box.start[axis] = start;
+        part.box.count[axis] = count;
+        if (is_line) part.shared_as += split->second.direction + " edge";
+      };
+      cut(first, 1, true);
+      cut(first + 1, last - first - 1, false);
+      cut(last, 1, true);
+    }
+  }
+  for (Stretch& each : all) {
+    if (each.shared_as.empty()) continue;
+    for (const std::size_t axis : std::views::values(axes))
+      each.shared_as += fmt::format(" {}+{}", each.box.start[axis], each.box.count[axis]);
+  }
+  return all;
 }
 
 bool SyncsWhileItDefines(const Header& header) {

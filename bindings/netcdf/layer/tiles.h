@@ -17,7 +17,8 @@ struct Split {
   std::uint64_t owned = 0;
   std::uint64_t length = 0;  // Of the whole grid.
   std::uint64_t skipped = 0;
-  std::string direction{};  // Cells and their edges share one.
+  std::string direction{};   // Cells and their edges share one.
+  bool shares_ends = false;  // Its neighbours, if it has any, own its first and last index too.
 };
 
 struct Tile {
@@ -29,6 +30,15 @@ struct Tile {
 
 // A file that is no tile is the only one of its grid.
 [[nodiscard]] Result<Tile> TileOf(const Header& header, const Rule& rule, const fs::path& path);
+
+struct Stretch {
+  Box box;
+  std::string shared_as{};  // What all tiles that have it call it. Empty if no other does.
+};
+
+// Cuts a tile's box of that variable where other tiles may have the same elements.
+[[nodiscard]] std::vector<Stretch> StretchesOf(const Box& box, const Variable& variable,
+                                               const Tile& tile);
 
 // MITgcm defines, writes and syncs the variables of its first record one at a time.
 [[nodiscard]] bool SyncsWhileItDefines(const Header& header);

@@ -1,0 +1,58 @@
+#include "layer/unwinding.h"
+
+#include "layer/symbols.h"
+
+namespace sluice::netcdf {
+namespace {
+
+// All but the first are in Python's stable interface.
+struct Python {
+  Python() {
+    Symbols(RTLD_DEFAULT)(is_finalizing, "_Py_IsFinalizing");  // Its name before 3.13.
+    Symbols find(RTLD_DEFAULT);
+    if (is_finalizing == nullptr) find(is_finalizing, "Py_IsFinalizing");
+    find(this_thread, "PyGILState_GetThisThreadState");
+    find(lock, "PyGILState_Ensure");
+    find(unlock, "PyGILState_Release");
+    find(handled, "PyErr_GetExcInfo");
+    find(from_sys, "PySys_GetObject");
+    find(drop, "Py_DecRef");
+    find(none, "_Py_NoneStruct");
+    is_here = find.missing() == nullptr;
+  }
+
+  int (*is_finalizing)() = nullptr;
+  void* (*this_thread)() = nullptr;
+  int (*lock)() = nullptr;
+  void (*unlock)(int) = nullptr;
+  void (*handled)(void**, void**, void**) = nullptr;
+  void* (*from_sys)(const char*) = nullptr;
+  void (*drop)(void*) = nullptr;
+  void* none = nullptr;
+  bool is_here = false;
+};
+
+}  // namespace
+
+bool PythonMayBeFailing() {
+  static const Python kPython;
+  if (!kPython.is_here) return false;
+  if (kPython.is_finalizing() != 0) return true;
+  if (kPython.this_thread() == nullptr) return false;
+  const auto is_some = [](const void* object) {
+    return object != nullptr && object != kPython.none;
+  };
+  const int state = kPython.lock();
+  void* type = nullptr;
+  void* value = nullptr;
+  void* trace = nullptr;
+  kPython.handled(&type, &value, &trace);
+  // At a prompt or in a notebook, the program goes on after an exception has been printed.
+  const bool is_failing = is_some(value) || (is_some(kPython.from_sys("last_value")) &&
+                                             !is_some(kPython.from_sys("ps1")));
+  for (void* const object : {type, value, trace}) kPython.drop(object);
+  kPython.unlock(state);
+  return is_failing;
+}
+
+}  // namespace sluice::netcdf
