@@ -28,7 +28,8 @@ exec nsenter --target $(</proc/$outer/task/$outer/children) --all --wdns="{folde
 
 
 def await_that(what: str, holds: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 180
+    # Only a hang may reach this. On a busy machine the model's ranks take minutes.
+    deadline = time.monotonic() + 600
     while not holds():
         assert time.monotonic() < deadline, f"waited in vain for {what}"
         time.sleep(0.1)

@@ -20,6 +20,7 @@ from lab import (
     LocalCluster,
     Nodes,
     Outcome,
+    delete_in_use,
     expect,
     run,
     wait_until,
@@ -97,7 +98,7 @@ def test_down_state_dir_never_asks(lab: Lab) -> None:
     cluster.start_all()
     node = add_onlooker(cluster)
     cluster.put(0, os.urandom(8 * MIB))
-    shutil.rmtree(cluster.memory_folder(node))  # As RemoveIPC does.
+    delete_in_use(cluster.memory_folder(node))  # As RemoveIPC does.
     down = ["env", "-u", "SLUICE_CLUSTER", SLUICE, "down", "--dir", cluster.state_folder(node)]
     refusal = run(*down)
     expect(refusal.code == 1 and node in cluster.running(), refusal)

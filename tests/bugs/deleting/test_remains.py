@@ -11,6 +11,7 @@ from lab import (
     SLUICE,
     Lab,
     LocalCluster,
+    delete_in_use,
     eventually,
     expect,
     noise,
@@ -56,7 +57,7 @@ def test_clean_deletes_live_flash(lab: Lab) -> None:
     flash = lab.folder / "flash"
     cluster = lab.up("--flash", "1GiB", "--flash-dir", flash)
     for node in cluster.nodes():
-        shutil.rmtree(node["data_dirs"][1])
+        delete_in_use(node["data_dirs"][1])
     evicted = put_until_evicted(cluster)
     cluster.sluice("clean", "--discard", flash)
     expect(cluster.gives(0, evicted), "`clean` removed the spill files of nodes that were running")

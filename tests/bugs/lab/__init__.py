@@ -3,6 +3,7 @@
 from history.network import Network
 from lab.cluster import Cluster, Status
 from lab.commands import BUILD, ROOT, SLUICE, Outcome, run, shell
+from lab.folders import delete_in_use
 from lab.lab import Lab
 from lab.local_cluster import LocalCluster
 from lab.nodes import THREE, Nodes
@@ -28,6 +29,7 @@ __all__ = [
     "Status",
     "await_exit",
     "declaration",
+    "delete_in_use",
     "error_of",
     "eventually",
     "expect",

@@ -1,10 +1,9 @@
 """Hosts that each have a device, which may be mounted late or not at all."""
 
-import shutil
 from pathlib import Path
 from typing import Literal, TypeAlias
 
-from lab import MIB, Lab, Status, noise, run
+from lab import MIB, Lab, Status, delete_in_use, noise, run
 
 # What is on the device: --flash-dir, or --state-dir with the flash in it.
 Layout: TypeAlias = Literal["flash", "state"]
@@ -51,7 +50,7 @@ class Hosts:
         assert host not in self.mounted
         self.device(host).rename(broken := self._folder / "broken")
         self.device(host).mkdir()
-        shutil.rmtree(broken)
+        delete_in_use(broken)
 
     def start(self, *hosts: int, discard: bool = False) -> None:
         for host in hosts:

@@ -1,11 +1,9 @@
 """After /dev/shm was cleared, a good stop keeps the steps in memory, and so does a crash once
 `status` says protected again."""
 
-import shutil
-
 import pytest
 
-from lab import THREE, Lab, eventually, expect
+from lab import THREE, Lab, delete_in_use, eventually, expect
 from lab.flash import content, unreadable
 
 
@@ -15,7 +13,7 @@ def test_cleared_shm_stays_protected(lab: Lab, trigger: bool, end: str) -> None:
     cluster.start_all()
     cluster.put(0, content(0))
     for node in THREE if trigger else ():
-        shutil.rmtree(cluster.memory_folder(node))
+        delete_in_use(cluster.memory_folder(node))
     cluster.put(1, content(1))
 
     if end == "stop":

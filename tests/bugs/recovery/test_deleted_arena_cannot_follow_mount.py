@@ -1,8 +1,6 @@
 """A node whose arena was deleted takes up its flash when that is mounted."""
 
-import shutil
-
-from lab import THREE, Lab, eventually, expect
+from lab import THREE, Lab, delete_in_use, eventually, expect
 from lab.disks import Devices
 from lab.flash import FLASH, put_backlog, unreadable
 
@@ -21,7 +19,7 @@ def test_deleted_arena_cannot_follow_mount(lab: Lab, trigger: bool) -> None:
         cluster.start(node)
     cluster.await_status(lambda now: now["quorum"] and all(node["up"] for node in now["nodes"]))
     for node in THREE if trigger else ():
-        shutil.rmtree(cluster.memory_folder(node))
+        delete_in_use(cluster.memory_folder(node))
     devices.mount()
 
     back = eventually(lambda: not unreadable(cluster, durable[:1], wait=2), 20)
