@@ -118,6 +118,12 @@ class GrowableReader {
   void Read(T& value) {
     if constexpr (IsPlain<T>()) {
       in_.Read(value);
+    } else if constexpr (requires { typename T::mapped_type; }) {
+      for (std::size_t left = in_.Length(); left > 0 && in_.ok(); --left) {
+        std::pair<typename T::key_type, typename T::mapped_type> item{};
+        Read(item);
+        in_.Expect(value.insert(std::move(item)).second);
+      }
     } else if constexpr (Collection<T>) {
       std::size_t left = in_.Length();
       value.reserve(std::min(left, kTrustedLength));

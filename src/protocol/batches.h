@@ -26,6 +26,7 @@ struct Member {
   std::uint64_t fixed_sum = 0;
   // For a series: the low half of `contents` for each put but the first, in 8 bytes each.
   Bytes series{};
+  FixedCounts fixed_counts{};
 
   [[nodiscard]] std::uint32_t puts() const { return 1 + series.size() / sizeof contents.low; }
 };

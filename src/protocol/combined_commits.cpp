@@ -16,7 +16,7 @@ const Commit* Combinable(const Command& command) {
   const auto* sent = std::get_if<StreamCommand>(&command);
   const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
   if (commit == nullptr || !commit->layout || !commit->placement || commit->checked ||
-      commit->lists_lost || !commit->shared.empty() ||
+      commit->lists_lost || !commit->shared.empty() || !commit->fixed_counts.empty() ||
       commit->author != Author{commit->author.tenure}) {
     return nullptr;
   }

@@ -43,6 +43,7 @@ struct Commit {
   Author author{};
   std::uint32_t spent_ms = 0;   // By the put so far, for the history of steps.
   std::uint64_t fixed_sum = 0;  // A hash of what it has of fixed arrays. Those of all puts add up.
+  FixedCounts fixed_counts{};
 };
 
 // A gateway's commits to one step, with what they have in common said once. It stands for those

@@ -61,4 +61,16 @@ struct Consumer {
 // them.
 using SharedValues = std::map<std::uint32_t, Bytes>;
 
+// How much has been put of a fixed array. Neither count depends on how that was cut.
+struct FixedCount {
+  std::uint64_t cells = 0;
+  std::uint64_t values = 0;  // The cells that do not hold the fill value.
+  bool operator==(const FixedCount&) const = default;
+  FixedCount& operator+=(const FixedCount& more) {
+    return *this = {cells + more.cells, values + more.values};
+  }
+};
+// By the arrays' numbers. Only the first complete step of an attempt needs them.
+using FixedCounts = std::map<std::uint32_t, FixedCount>;
+
 }  // namespace sluice::core

@@ -48,6 +48,7 @@ struct Commit {
   core::Author author{};
   std::uint32_t spent_ms = 0;
   std::uint64_t fixed_sum = 0;
+  core::FixedCounts fixed_counts{};
 };
 struct CommitBatch {
   Step step = 0;

@@ -19,6 +19,7 @@ struct Parcel {
   std::uint32_t spent_ms = 0;  // By the put so far.
   NodeId reader_at = kNoNode;  // As an earlier Grant said.
   std::uint64_t fixed_sum = 0;
+  core::FixedCounts fixed_counts{};
 };
 
 // Enough of a put to tell whether it needs room.
@@ -39,6 +40,7 @@ struct Begin {
   core::Author author{};
   bool unrefused = false;  // No try of the put has yet found the nodes full.
   bool seals = false;
+  bool asks_if_sealed = false;  // For Grant::sealed_without, which takes a search.
 };
 struct Grant {
   bool needs_body = false;  // As in Outcome.
@@ -59,6 +61,8 @@ struct Grant {
   // Memory is short. See core/windows/thrift.h.
   bool cut_finely = false;
   bool use_shunned = false;
+  bool counted_fixed = false;   // The attempt's commits need no more `fixed_counts`.
+  bool sealed_without = false;  // The rank has sealed the step, and had no put of that outline.
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -34,7 +34,7 @@ std::uint64_t PlaceOfRow(const geometry::Selection& selection, std::uint64_t row
 
 // `values` are those of `columns` from `first` on.
 template <std::size_t kBytes>
-std::uint64_t SumOf(ByteView values, ByteView fill, std::uint64_t key,
+FixedSum SumOf(ByteView values, ByteView fill, std::uint64_t key,
                     const geometry::Choice& columns, std::uint64_t first) {
   using Words = std::array<std::uint64_t, (kBytes + 7) / 8>;
   const auto load = [](const std::byte* element) {
@@ -44,19 +44,21 @@ std::uint64_t SumOf(ByteView values, ByteView fill, std::uint64_t key,
   };
   const bool has_fill = !fill.empty();
   const Words hole = has_fill ? load(fill.data()) : Words{};
-  std::uint64_t sum = 0;
+  FixedSum sum{.count = {.cells = values.size() / kBytes}};
   for (std::size_t at = 0; at < values.size() / kBytes; ++at) {
     const Words words = load(&values[at * kBytes]);
     std::uint64_t hash = Mixed(key + columns[first + at]);
     for (const std::uint64_t word : words) hash = Mixed(hash ^ word);
-    sum += has_fill && words.front() == hole.front() && words.back() == hole.back() ? 0 : hash;
+    const bool is_hole = has_fill && words.front() == hole.front() && words.back() == hole.back();
+    sum.hash += is_hole ? 0 : hash;
+    sum.count.values += is_hole ? 0 : 1;
   }
   return sum;
 }
 
 }  // namespace
 
-std::uint64_t FixedSumOf(const Source& piece, const ArraySpec& array) {
+FixedSum FixedSumOf(const Source& piece, const ArraySpec& array) {
   static constexpr std::array kBySize{SumOf<1>, SumOf<2>, SumOf<4>, SumOf<8>, SumOf<16>};
   const std::size_t element_bytes = SizeOf(array.dtype);
   const geometry::Selection selection = SelectionOf(piece, array.shape);
@@ -68,7 +70,7 @@ std::uint64_t FixedSumOf(const Source& piece, const ArraySpec& array) {
       selection.axes.empty() ? geometry::Choice{0, 1} : selection.axes.back().indices;
   const auto sum_of = kBySize.at(std::countr_zero(element_bytes));
   Bytes chunk;
-  std::uint64_t sum = 0;
+  FixedSum sum;
   for (std::uint64_t done = 0; done < bytes; done += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, bytes - done));
     part.Gather(done, chunk);
@@ -76,8 +78,10 @@ std::uint64_t FixedSumOf(const Source& piece, const ArraySpec& array) {
       const std::uint64_t element = (done + at) / element_bytes;
       const std::uint64_t first = element % columns.count;
       const std::size_t run = std::min((columns.count - first) * element_bytes, chunk.size() - at);
-      sum += sum_of(ByteView(chunk).subspan(at, run), array.fill,
+      const FixedSum row = sum_of(ByteView(chunk).subspan(at, run), array.fill,
                     key + PlaceOfRow(selection, element / columns.count), columns, first);
+      sum.hash += row.hash;
+      sum.count += row.count;
       at += run;
     }
   }

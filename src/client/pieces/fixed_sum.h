@@ -3,12 +3,18 @@
 #pragma once
 
 #include "base/basics.h"
+#include "protocol/terms.h"
 #include "sluice/model.h"
 
 namespace sluice::client {
 
+struct FixedSum {
+  std::uint64_t hash = 0;
+  core::FixedCount count{};
+};
+
 // Of what is stored of a checked piece that is not empty. The ledger keeps such sums, so this never
 // changes.
-[[nodiscard]] std::uint64_t FixedSumOf(const Source& piece, const ArraySpec& array);
+[[nodiscard]] FixedSum FixedSumOf(const Source& piece, const ArraySpec& array);
 
 }  // namespace sluice::client

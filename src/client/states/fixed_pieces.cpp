@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/text.h"
-#include "client/pieces/fixed_sum.h"
 #include "client/pieces/sorted_list.h"
 #include "geometry/box.h"
 
@@ -16,7 +15,7 @@ namespace {
 // Past so many unsealed steps, a seal would bring a piece twice, and be refused as an overlap.
 constexpr std::size_t kStepsRemembered = 256;
 
-std::shared_ptr<FixedPieces::Kept> CopyOf(const Source& piece, std::uint64_t sum) {
+std::shared_ptr<FixedPieces::Kept> CopyOf(const Source& piece, const FixedSum& sum) {
   const auto pattern = geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(piece.dtype));
   auto kept = std::make_shared<FixedPieces::Kept>();
   kept->values.resize(pattern.bytes());
@@ -43,6 +42,27 @@ bool WasGiven(const FixedPieces::Kept& kept, Step step) {
 
 }  // namespace
 
+bool IsFixed(const Schema& schema, const Source& piece) {
+  const Result<std::uint32_t> array = schema.Find(piece.array);
+  return array && schema.declaration().arrays[*array].fixed;
+}
+
+bool HasFixed(const Schema& schema, std::span<const Source> pieces) {
+  return schema.has_fixed() &&
+         std::ranges::any_of(pieces, [&](const Source& piece) { return IsFixed(schema, piece); });
+}
+
+bool FixedPieces::Load::HasFresh() const {
+  return !std::ranges::all_of(given, &Kept::saved);
+}
+
+void FixedPieces::Count(std::uint32_t number, const ArraySpec& array, const FixedSum& sum,
+                        Totals& totals) const {
+  if (array.shared) return;
+  totals.sum += sum.hash;
+  if (counts_) totals.counts[number] += sum.count;
+}
+
 FixedPieces::Place FixedPieces::PlaceOf(const Source& piece) {
   if (!piece.list) return {piece.box.start, piece.box.count, Digest{}, 0};
   Dims count = piece.box.count;
@@ -68,20 +88,21 @@ Result<FixedPieces::Load> FixedPieces::Complete(const Schema& schema, Step step,
     if (!array.fixed) continue;
     std::shared_ptr<Kept> kept = Find(*piece);
     const bool repeats = kept && kept->declared == schema.digest() && HasSameBytes(*piece, *kept);
-    const std::uint64_t sum = repeats ? kept->sum : FixedSumOf(*piece, array);
-    if (!array.shared) load.sum += sum;
+    const FixedSum sum = repeats ? kept->sum : FixedSumOf(*piece, array);
+    Count(number, array, sum, load.totals);
     if (!keeps_) continue;
-    if (kept && kept->sum != sum && kept->saved) {
+    if (kept && kept->sum.hash != sum.hash && kept->saved) {
       return Fail(Code::kConflict,
                   "array {} is fixed, and this writer has put other values in {}: rewind to "
                   "change them",
                   Quoted(array.name), geometry::Describe(piece->box));
     }
-    if (!kept || kept->sum != sum) kept = fresh.emplace_back(CopyOf(*piece, sum));
+    if (!kept || kept->sum.hash != sum.hash) kept = fresh.emplace_back(CopyOf(*piece, sum));
     kept->declared = schema.digest();
     load.given.push_back(std::move(kept));
   }
   for (const std::shared_ptr<Kept>& kept : fresh) Keep(step, kept, load);
+  load.of_given = load.totals;
   if (seals) {
     AddLacking(schema, step, load, pieces);
     return load;
@@ -117,18 +138,23 @@ void FixedPieces::AddLacking(const Schema& schema, Step step, Load& load,
       pieces.push_back(kept->piece);
       load.added.push_back(kept);
       load.added_bytes += kept->values.size();
-      if (!array->shared) load.sum += kept->sum;
+      Count(*number, *array, kept->sum, load.totals);
     }
   }
 }
 
 void FixedPieces::NoteSaved(const Load& load) {
   for (const std::shared_ptr<Kept>& kept : load.given) kept->saved = true;
+  for (const std::shared_ptr<Kept>& kept : load.added) kept->saved = true;
+}
+
+void FixedPieces::LeaveToSeal(Step step, const Load& load) {
+  for (const std::shared_ptr<Kept>& kept : load.given) std::erase(kept->given_to, step);
 }
 
 void FixedPieces::NoteRefused(Step step, const Load& load) {
+  LeaveToSeal(step, load);
   for (const std::shared_ptr<Kept>& kept : load.given) {
-    std::erase(kept->given_to, step);
     if (!kept->saved && Find(kept->piece) == kept)
       parts_.at(kept->piece.array).pieces.erase(PlaceOf(kept->piece));
   }

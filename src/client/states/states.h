@@ -228,8 +228,15 @@ struct PutCall {
   std::shared_ptr<DraftState> draft{};
   bool saved = false;  // By a batch, or as a draft's add.
   bool alone = false;  // It joins no more batches.
+  bool only_repeats = false;  // It fails unless the step has it already.
+  bool asks_if_sealed = false;  // See wire::Begin.
 
-  [[nodiscard]] std::uint64_t fixed_sum() const { return fixed ? fixed->sum : 0; }
+  // For a commit, or whatever will become one.
+  void TellOfFixed(auto& commit) const {
+    if (!fixed) return;
+    commit.fixed_sum = fixed->totals.sum;
+    commit.fixed_counts = fixed->totals.counts;
+  }
 };
 
 }  // namespace sluice::client

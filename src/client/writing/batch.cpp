@@ -58,8 +58,8 @@ Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Auth
                         .shared = call->shared,
                         .author = author,
                         .spent_ms = static_cast<std::uint32_t>(
-                            call->seal && call->tries ? call->tries->Spent().count() : 0),
-                        .fixed_sum = call->fixed_sum()};
+                            call->seal && call->tries ? call->tries->Spent().count() : 0)};
+    call->TellOfFixed(member);
     if (!own.empty()) {
       member.layout = contents.packed;
       member.contents = transfer::Fragment(own).DigestAt(0);

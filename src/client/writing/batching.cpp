@@ -4,6 +4,7 @@
 #include "client/writing/batch.h"
 #include "client/writing/contents.h"
 #include "client/writing/draft.h"
+#include "client/writing/fixed_order.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/writing.h"
 
@@ -43,11 +44,13 @@ std::vector<PutCall*> Choose(const WriterState& writer, std::vector<PutCall*> li
   std::uint64_t bytes = 0;
   std::size_t patches = 0;
   std::size_t count = 0;
+  bool in_doubt = false;
   for (PutCall* const call : line) {
     // A blocking put notes what it repeats only as it begins.
     const bool may_repeat = !call->notice && call->tries && writer.unsaved.HasFailures(call->step);
     if (may_repeat || (call->seal && !IsClearToSeal(writer, *call))) break;
-    if (!Prepare(writer, *call, schema)) break;
+    if ((call->seal && in_doubt) || !Prepare(writer, *call, schema)) break;
+    in_doubt = in_doubt || MayChangeSeals(*call);
     const std::uint64_t own = core::BytesOf(call->contents->layout);
     bytes += own;
     patches += call->contents->layout.size();
@@ -86,7 +89,7 @@ void NoteOffered(const WriterState& writer, PutCall& call, const core::Member& m
   offer.contents = member.contents;
   offer.declared = call.schema->digest().low;
   offer.shared = member.shared;
-  offer.fixed_sum = member.fixed_sum;
+  call.TellOfFixed(offer);
   offer.author = writer.author();
 }
 

@@ -13,14 +13,6 @@ constexpr std::uint64_t kBufferBytes = kMostBatchBytes;
 // About what describing a piece takes.
 constexpr std::uint64_t kBytesOfEachPart = kBufferBytes / kMostInBatch;
 
-// The writer keeps those, on the loop.
-bool HasFixed(const Schema& schema, std::span<const Source> pieces) {
-  return schema.has_fixed() && std::ranges::any_of(pieces, [&](const Source& piece) {
-           const Result<std::uint32_t> array = schema.Find(piece.array);
-           return array && schema.declaration().arrays[*array].fixed;
-         });
-}
-
 void PointAt(ByteView copy, PutContents& contents) {
   for (transfer::PutJob::Part& part : contents.parts) {
     part = {.base = copy.data(), .pattern = {.run_bytes = part.pattern.bytes()}, .grid = part.grid};
@@ -59,6 +51,7 @@ Result<DraftState::Next> DraftState::Hold(std::vector<Source>& pieces) {
 
 Result<DraftState::Next> DraftState::TryToHold(std::vector<Source>& pieces) {
   if (pieces.empty()) return Next::kNothing;
+  // The writer keeps fixed arrays, on the loop.
   if (!schema_ || !AreSmall(pieces) || HasFixed(*schema_, pieces) ||
       held_bytes_ + kMostSmallPutBytes + kBytesOfEachPart * pieces.size() > kBufferBytes) {
     return Next::kPut;

@@ -9,6 +9,7 @@
 #include "client/pieces/shared_values.h"
 #include "client/writing/contents.h"
 #include "client/writing/draft.h"
+#include "client/writing/fixed_order.h"
 #include "client/writing/put_buffer.h"
 #include "io/timeline.h"
 #include "protocol/declaration.h"
@@ -143,7 +144,8 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
   if (!call.valid) co_return call.valid;
   // Here the calls are still in their order. A filled buffer has what was added to it.
-  if (!call.buffer || !(call.buffer->filled() || call.buffer->copied())) {
+  const bool loads_in_turn = MustLoadInTurn(*writer, call);
+  if (!loads_in_turn && (!call.buffer || !(call.buffer->filled() || call.buffer->copied()))) {
     if (Status loaded = LoadFixed(*writer, call); !loaded) co_return loaded;
   }
   tries.Follow(writer->errand);
@@ -151,7 +153,8 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   if (call.buffer && !call.buffer->copied()) {
     if (!call.draft) NoteBuffer(*writer, call.buffer);  // A draft answers for its own.
     const PutBuffer::Means means{loop_, liaison_.data(), packing_};
-    const Status filled = co_await FillBuffer(background_, means, *writer, call);
+    Status filled;
+    if (!loads_in_turn) filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return NoteFixed(*writer, call, filled);
   }
   call.tries = &tries;
@@ -183,6 +186,7 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   if (stored && !call.saved) {
     if (Status may = CheckMaySeal(*writer, call); !may) co_return may;
     stored = co_await Save(tries, *writer, turn, call);
+    if (!stored && call.fixed) stored = co_await RepeatApart(tries, *writer, turn, call, stored.error());
   }
   saving.End(stored);
   if (stored && call.draft) call.draft->Learn(call.schema);
@@ -245,7 +249,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
   const bool is_alone = !HasCompany(turn);
-  if (sources && is_alone) {
+  if (sources && is_alone && !call.only_repeats) {
     parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
   }
   const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
@@ -253,14 +257,14 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
-    call.offered->fixed_sum = call.fixed_sum();
+    call.TellOfFixed(*call.offered);
     call.offered->author = writer.author();
   };
   const bool was_offered = call.offered.has_value();
   if (parcel) {
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
-    parcel->fixed_sum = call.fixed_sum();
+    call.TellOfFixed(*parcel);
     parcel->spent_ms = tries.Spent().count();
     parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
@@ -302,7 +306,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
-  commit.fixed_sum = call.fixed_sum();
+  call.TellOfFixed(commit);
   commit.author = writer.author(grant->lease_dropped);
   PreparedPut put{writer.stream, writer.epoch, writer.life, commit};
   put.repeat_only = grant->repeat_only;
@@ -349,6 +353,7 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
   begin.unrefused = !call.refused_since;
   begin.seals = call.seal;
+  begin.asks_if_sealed = call.asks_if_sealed;
   begin.declare.first_step = writer.terms.first_step;
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
@@ -383,6 +388,8 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
       call.schema = *schema;
     }
     writer.schema = call.schema;
+    if (grant->counted_fixed) writer.fixed->StopCounting();
+    grant->repeat_only = grant->repeat_only || call.only_repeats;
     call.waits_since.reset();
     if (!grant->repeat_only) turned_away_.Wake(writer.stream, call.step);
     co_return grant;

@@ -89,6 +89,12 @@ class Writing {
   Steps<void> TryBatch(Tries& tries, WriterState& writer, const Turn& turn, PutCall& leader,
                        const wire::Grant& grant);
 
+  // fixed_repeats.cpp
+  // For a put that was refused. An earlier writer may have made the same calls, and had its fixed
+  // arrays in other puts of the step.
+  Steps<void> RepeatApart(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call,
+                          Error refusal);
+
   // drafting.cpp
   Steps<void> SaveHeld(Tries& tries, WriterState& writer, Turn& turn, DraftState& draft);
 

@@ -45,6 +45,7 @@ constexpr std::uint64_t kLayout = 50 + 11;
 constexpr std::uint64_t kSealMark = Cost(4, 5);
 constexpr std::uint64_t kMovedPut = Cost(112, 6);
 constexpr std::uint64_t kMove = Cost(16, 7);
+constexpr std::uint64_t kFixedCount = Cost(64, 22);
 constexpr std::uint64_t kShare = Cost(64, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
@@ -204,6 +205,7 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
     runs += NameCost(name) + (6 + puts.notes() + seals.notes()) * kNote;
   }
   return LeastStepMetadata(staged) + subscribed + runs +
+         staged.contents.fixed_counts.size() * kFixedCount +
          staged.contents.placements.moves.size() * kMovedPut +
          staged.contents.placements.moved * kMove + CostOf(staged.contents.shared) +
          (staged.storage.shares.size() + staged.flash.owed.size() + staged.storage.shedding.size() +
@@ -255,6 +257,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }
   bytes += ArrayNamesMetadata(stream.subscriptions.arrays_had.size());
+  if (stream.fixed) bytes += stream.fixed->counts.size() * kFixedCount;
   bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {
     bytes += MetadataOf(subscriber, named);

@@ -114,6 +114,7 @@ struct StepContents {
   std::uint64_t stored_bytes = 0;
   SharedValues shared;
   std::uint64_t fixed_sum = 0;  // Of its puts.
+  FixedCounts fixed_counts;     // The same, until the last seal.
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
 
   // With each put of a series.

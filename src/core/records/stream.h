@@ -287,6 +287,8 @@ struct FixedArrays {
   Epoch epoch = 0;          // It binds only the steps of this one.
   std::uint64_t forms = 0;  // A hash of their names, types and shapes,
   std::uint64_t sum = 0;    // and one of their values.
+  // Of those that were put, by a hash of name and shape. They bind the next attempt too.
+  std::map<std::uint64_t, FixedCount> counts{};
   bool operator==(const FixedArrays&) const = default;
 };
 

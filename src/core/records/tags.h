@@ -272,6 +272,7 @@ struct Tags<core::StagedStep> {
     field(1022, staged.opens.dropped_by_script);
     field(1120, staged.contents.batches);
     field(1235, staged.contents.fixed_sum);
+    field(1320, staged.contents.fixed_counts);
   }
 };
 

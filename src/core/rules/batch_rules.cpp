@@ -54,6 +54,7 @@ class BatchJudge {
     commit_.author = std::move(member.author);
     commit_.spent_ms = member.spent_ms;
     commit_.fixed_sum = member.fixed_sum;
+    commit_.fixed_counts = std::move(member.fixed_counts);
     const BatchedPart part{member.start, member.series};
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
     if (member.series.empty()) {
@@ -65,7 +66,7 @@ class BatchJudge {
       }
       return Note(Try({part}), 1);
     }
-    const std::optional<Boxes> boxes = member.fixed_sum == 0 ? OpenSeries(part) : std::nullopt;
+    const std::optional<Boxes> boxes = OpenSeries(part);
     if (boxes) return TakeSeries(*boxes, part);
     const Error error{Code::kInvalidArgument,
                       NameOf(context_.name, commit_.step) + ": a series of puts is malformed"};
@@ -123,7 +124,7 @@ class BatchJudge {
   [[nodiscard]] std::optional<Boxes> OpenSeries(const BatchedPart& part) {
     auto& layout = commit_.layout;
     if (!layout || !layout->body || DigestOf(layout->body->outline) != layout->digest ||
-        commit_.seal || !commit_.shared.empty() ||
+        commit_.seal || !commit_.shared.empty() || commit_.fixed_sum != 0 || !commit_.fixed_counts.empty() ||
         part.series.size() % sizeof commit_.contents.low != 0) {
       return std::nullopt;
     }

@@ -470,22 +470,24 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
     return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
   }
   if (!staged.room.reservation) return GaveRoomAway(staged);
-  const std::uint64_t fixed_sum = *repeat ? 0 : commit.fixed_sum;
-  const Result<std::optional<FixedArrays>> fixed =
-      Completes(staged, commit) ? FixedAfter(context.stream, staged, commit, fixed_sum)
-                                : context.stream.fixed;
+  const bool completes = Completes(staged, commit);
+  Result<std::optional<FixedArrays>> fixed = std::nullopt;
+  if (completes) fixed = FixedAfter(context.stream, staged, commit, *repeat);
   if (!fixed) return Fail(fixed.error());
   // A series that cannot be added may yet be all repeats, which do not take the step over.
   if (part.series.empty()) NoteAuthor(state, staged, putter);
   if (!*repeat) {
     Status added = AddPut(context, staged, commit, putter, batched, std::move(cut));
     if (!added || context.needs_body) return added;
-  } else if (Completes(staged, commit)) {
+  } else if (completes) {
     context.to_check = UncheckedCut(context.stream, staged, commit, std::nullopt);
   }
   if (context.to_check) return {};
-  staged.contents.fixed_sum += fixed_sum;
-  context.stream.fixed = *fixed;
+  if (!*repeat) CountFixed(state, staged, commit);
+  if (completes) {
+    context.stream.fixed = *std::move(fixed);
+    staged.contents.fixed_counts.clear();
+  }
   if (*shares) {
     staged.contents.shared.insert(commit.shared.begin(), commit.shared.end());
     ReckonStep(state, staged);

@@ -2,15 +2,18 @@
 // here keeps or frees data. See journal/fixed-arrays.md.
 #pragma once
 
-#include "core/records/stream.h"
+#include "core/records/state.h"
 
 namespace sluice::core {
 
 // What the stream notes once this last seal is accepted. It is refused if the step's fixed arrays
-// would differ from the stream's. `added` is the seal's own sum, or 0 if the step has counted that.
+// would differ from the stream's. If it `repeats` a put, the step has counted that.
 [[nodiscard]] Result<std::optional<FixedArrays>> FixedAfter(const Stream& stream,
                                                             const StagedStep& staged,
                                                             const Commit& seal,
-                                                            std::uint64_t added);
+                                                            bool repeats);
+
+// For a put that has been added to the step.
+void CountFixed(State& state, StagedStep& staged, const Commit& put);
 
 }  // namespace sluice::core

@@ -10,6 +10,7 @@
 #include "core/steps/group_ranks.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
+#include "core/steps/repeats.h"
 #include "core/steps/runs.h"
 #include "core/steps/series.h"
 #include "core/steps/skips.h"
@@ -66,10 +67,14 @@ Result<const core::StagedStep*> SearchStream(const core::State& state, const std
   });
 }
 
+bool HasPut(const core::StagedStep& staged, const wire::Outline& put) {
+  const std::optional<core::Tiling::Tile> tile = staged.tiles().Find(put.layout);
+  return tile && staged.PutAt(tile->slot);
+}
+
 // The ledger will find that the put is a repeat, or refuse it, whatever its bytes are.
 bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
-  const std::optional<core::Tiling::Tile> tile = staged.tiles().Find(put.layout);
-  return (tile && staged.PutAt(tile->slot)) ||
+  return HasPut(staged, put) ||
          put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
@@ -296,6 +301,10 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
         core::MustCutFinely(state_, staged, begin.outline ? begin.outline->bytes : 0);
     grant.use_shunned = MustUseEveryHost();
   }
+  if (const std::optional<core::FixedArrays>& fixed = StreamOf(staged).fixed)
+    grant.counted_fixed = fixed->epoch == begin.epoch;
+  grant.sealed_without = begin.asks_if_sealed && begin.outline && core::HasSealed(staged, begin.participant) &&
+                         !HasPut(staged, *begin.outline) && !RepeatsSeries(staged, begin);
   if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
 }

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.archives import archive, opened
 
 # Two tiles, which stick out.
@@ -85,7 +85,6 @@ def test_aborted_first_step_takes_a_ranks_grid_along(lab: Lab) -> None:
     np.testing.assert_array_equal(client.observer("s").open(1)["depth"][...], DEPTHS)
 
 
-@open_bug("repeat_with_grid_in_its_own_put_conflicts")
 def test_repeat_with_grid_in_its_own_put_conflicts(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     writer = client.writer("s")
@@ -102,7 +101,6 @@ def test_repeat_with_grid_in_its_own_put_conflicts(lab: Lab, trigger: bool) -> N
     expect(repeated, "an equal repeat was refused")
 
 
-@open_bug("declared_put_overtakes_undeclared_grid")
 def test_declared_put_overtakes_undeclared_grid(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     first, second = (client.writer("s", rank) for rank in range(2))

@@ -1,13 +1,14 @@
 """A restarted rank may repeat a sealed step, though it has to give its fixed arrays again."""
 
+import itertools
+
 import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("restart_adds_fixed_arrays_singly")
 @pytest.mark.usefixtures("one_run")
 def test_restart_adds_fixed_arrays_singly(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
@@ -28,3 +29,61 @@ def test_restart_adds_fixed_arrays_singly(lab: Lab, trigger: bool) -> None:
     run(0)
     error = error_of(lambda: run(1))
     expect(error is None, f"the same values are refused: {error}")
+
+
+NAMES = "txuy"
+MODEL = sluice.Declaration(
+    [sluice.Array(name, "float64", 4, fill=-1, fixed=name in "xy") for name in NAMES],
+    consumers={"g": 1},
+)
+
+
+def put_step(writer: sluice.Writer, step: int, calls: list[str], way: str, grid: float) -> None:
+    """Each of `calls` names the arrays of one. A last one of "." seals."""
+    given = [
+        {name: np.full(4, grid if name in "xy" else step, "f8") for name in call.strip(".")}
+        for call in calls
+    ]
+    seals = [call.endswith(".") for call in calls]
+    if way == "draft" and seals[-1]:
+        with writer.begin(step, MODEL) as draft:
+            for pieces in given:
+                draft.add(pieces)
+    elif way == "started":
+        pairs = zip(given, seals, strict=True)
+        for put in [writer.start_put(step, pieces, MODEL, seal=seal) for pieces, seal in pairs]:
+            put.wait()
+    else:
+        for pieces, seal in zip(given, seals, strict=True):
+            writer.put(step, pieces, MODEL, seal=seal)
+
+
+@pytest.mark.usefixtures("one_run")
+def test_restarts_at_any_step_repeat_it_whatever_their_calls(lab: Lab) -> None:
+    client = lab.up().connect()
+    programs = ["x y t u.", "t xy u.", "tx u y .", "txuy .", "t u xy."]
+    ways = ["blocking", "started", "draft"]
+
+    def leg(stream: str, first: int, program: str, way: str, grid: float = 7) -> None:
+        writer = client.writer(stream)
+        for step in range(first, 3):
+            calls = program if step == first else program.replace("x", "").replace("y", "")
+            put_step(writer, step, calls.split(), way, grid)
+        writer.detach()
+
+    for number, (program, way) in enumerate(itertools.product(programs, ways)):
+        stream = f"s{number}"
+        # The first is killed within step 1. The second has its grid in that step's own calls.
+        writer = client.writer(stream)
+        put_step(writer, 0, program.split(), way, 7)
+        put_step(writer, 1, program.replace("x", "").replace("y", "").split()[:1], way, 7)
+        writer.detach()
+        for first in 1, 2, 1:
+            leg(stream, first, program, way)
+        if program in programs[:2]:
+            leg(stream, 0, program, way)
+        with pytest.raises(sluice.errors.ConflictError):
+            leg(stream, 2, program, way, grid=8)
+        for step in range(3):
+            read = client.observer(stream).open(step)
+            assert [read[name][0] for name in NAMES] == [step, 7, step, 7], (program, way)
