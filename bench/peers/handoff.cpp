@@ -4,11 +4,14 @@
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
@@ -129,6 +132,22 @@ Job::Job(Shape shape, bool creates) : shape_(std::move(shape)) {
   for (sem_t& kind : board_->places)
     sem_init(&kind, 1, places != nullptr ? std::stoi(places) : kMaxRanks);
   board_->server_idle_bytes = ServerBytes("VmRSS:");
+}
+
+void Job::ForkRanks(const std::function<void(int)>& produce,
+                    const std::function<void(int)>& consume) const {
+  for (int rank = 0; rank < producers() + consumers(); ++rank) {
+    const pid_t child = fork();
+    if (child < 0) Die("cannot fork");
+    if (child > 0) continue;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    rank < producers() ? produce(first_producer() + rank)
+                       : consume(first_consumer() + rank - producers());
+    _exit(0);
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    if (status != 0) Die("a rank failed");
+  }
 }
 
 void Job::InTurn(bool producing, const std::function<void()>& work) const {

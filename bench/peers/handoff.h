@@ -54,6 +54,10 @@ class Job {
   [[nodiscard]] int first_producer() const { return producers() * hosts_.index(); }
   [[nodiscard]] int first_consumer() const { return consumers() * hosts_.index(); }
 
+  // Runs each of this host's ranks in a process of its own, and waits for all.
+  void ForkRanks(const std::function<void(int)>& produce,
+                 const std::function<void(int)>& consume) const;
+
   // Runs `work` when fewer than PLACES ranks of its kind on this host are at theirs.
   void InTurn(bool producing, const std::function<void()>& work) const;
 

@@ -2,13 +2,14 @@
 # Runs the step hand-off once through a peer, and prints one line of JSON. See README.md.
 set -euo pipefail
 if [ $# != 6 ]; then
-  echo "usage: $0 valkey|valkey-replica|sst|bp5 PRODUCERS CONSUMERS SLICE_BYTES STEPS COMPUTE_MS" >&2
+  echo "usage: $0 valkey|valkey-replica|sst|bp5|sluice PRODUCERS CONSUMERS SLICE_BYTES STEPS COMPUTE_MS" >&2
   exit 2
 fi
 peer=$1 producers=$2 consumers=$3 slice_bytes=$4
 here=$(cd "$(dirname "$0")" && pwd)
 prefix=${PEERS_PREFIX:-$HOME/.cache/peers/env}
 build=${PEERS_BUILD:-$HOME/.cache/peers/build}
+sluice=$(realpath -m "${SLUICE_BUILD:-$here/../../build}")
 if [ ! -x "$prefix/bin/valkey-server" ]; then
   echo "the peers are not installed in $prefix: see $here/README.md" >&2
   exit 1
@@ -30,7 +31,7 @@ compile() {
   if [ -e "$program" ] && [ -z "$(find "${sources[@]}" "$here/handoff.h" -newer "$program")" ]; then
     return
   fi
-  "$prefix/bin/$(uname -m)-conda-linux-gnu-g++" -std=c++20 -O3 -march=native -Wall \
+  "${compiler:-$prefix/bin/$(uname -m)-conda-linux-gnu-g++}" -std=c++20 -O3 -march=native -Wall \
     -isystem "$prefix/include" "${sources[@]}" -o "$program" \
     -L"$prefix/lib" -Wl,-rpath,"$prefix/lib" -pthread "$@"
 }
@@ -100,7 +101,15 @@ run_adios() {
     "$build/adios_driver" "$@" </dev/null
 }
 
+run_sluice() {
+  compiler=c++ compile sluice_driver -I"$here/../../include" -L"$sluice/lib" -Wl,-rpath,"$sluice/lib" -lsluice
+  export CHUNK=${CHUNK:-$slice_bytes} SERVER_PIDS='' SLUICE_CLUSTER=$scratch/cluster
+  "$sluice/bin/sluice" up --dir cluster --nodes="${NODES:-9}" --memory=512MiB --flash=0 >&2
+  "${limit[@]}" "$build/sluice_driver" "$@"
+}
+
 clean_up() {
+  if [ -d "$scratch/cluster" ]; then "$sluice/bin/sluice" down --dir "$scratch/cluster" --discard >&2; fi
   if ((${#servers[@]} > 0)); then
     kill -KILL "${servers[@]}" || true
     wait "${servers[@]}" || true
@@ -120,6 +129,7 @@ export GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0:glibc.mallo
 case $peer in
   valkey | valkey-replica) run_valkey "$@" ;;
   sst | bp5) run_adios "$@" ;;
+  sluice) run_sluice "$@" ;;
   *)
     echo "unknown peer: $peer" >&2
     exit 2

@@ -1,14 +1,11 @@
 // The step hand-off through sharded Valkey primaries, which hold the field's chunks in turn.
 #include <hiredis/hiredis.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <cstring>
 #include <memory>
 #include <sstream>
@@ -239,15 +236,14 @@ class Client {
   const int shard_count_ = static_cast<int>(shards_.size());
 };
 
-void RunRank(const Job& job, int rank) {
+void Produce(const Job& job, int producer) {
   Client client(job);
-  if (rank < job.producers()) {
-    const int producer = job.first_producer() + rank;
-    job.Produce(producer, [&](int step, Words data) { client.Put(producer, step, data); });
-  } else {
-    const int consumer = job.first_consumer() + rank - job.producers();
-    job.Consume(consumer, [&](int step, Words data) { client.Get(consumer, step, data); });
-  }
+  job.Produce(producer, [&](int step, Words data) { client.Put(producer, step, data); });
+}
+
+void Consume(const Job& job, int consumer) {
+  Client client(job);
+  job.Consume(consumer, [&](int step, Words data) { client.Get(consumer, step, data); });
 }
 
 }  // namespace
@@ -255,16 +251,7 @@ void RunRank(const Job& job, int rank) {
 
 int main(int argc, char** argv) {
   const peers::Job job(peers::Shape::Parse({argv + 1, argv + argc}), true);
-  for (int rank = 0; rank < job.producers() + job.consumers(); ++rank) {
-    const pid_t child = fork();
-    if (child < 0) peers::Die("cannot fork");
-    if (child > 0) continue;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    peers::RunRank(job, rank);
-    _exit(0);
-  }
-  for (int status = 0; wait(&status) > 0;) {
-    if (status != 0) peers::Die("a rank failed");
-  }
+  job.ForkRanks([&](int producer) { peers::Produce(job, producer); },
+                [&](int consumer) { peers::Consume(job, consumer); });
   job.Report();
 }

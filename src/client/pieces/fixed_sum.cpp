@@ -34,8 +34,8 @@ std::uint64_t PlaceOfRow(const geometry::Selection& selection, std::uint64_t row
 
 // `values` are those of `columns` from `first` on.
 template <std::size_t kBytes>
-FixedSum SumOf(ByteView values, ByteView fill, std::uint64_t key,
-                    const geometry::Choice& columns, std::uint64_t first) {
+FixedSum SumOf(ByteView values, ByteView fill, std::uint64_t key, const geometry::Choice& columns,
+               std::uint64_t first) {
   using Words = std::array<std::uint64_t, (kBytes + 7) / 8>;
   const auto load = [](const std::byte* element) {
     Words words{};
@@ -78,8 +78,9 @@ FixedSum FixedSumOf(const Source& piece, const ArraySpec& array) {
       const std::uint64_t element = (done + at) / element_bytes;
       const std::uint64_t first = element % columns.count;
       const std::size_t run = std::min((columns.count - first) * element_bytes, chunk.size() - at);
-      const FixedSum row = sum_of(ByteView(chunk).subspan(at, run), array.fill,
-                    key + PlaceOfRow(selection, element / columns.count), columns, first);
+      const FixedSum row =
+          sum_of(ByteView(chunk).subspan(at, run), array.fill,
+                 key + PlaceOfRow(selection, element / columns.count), columns, first);
       sum.hash += row.hash;
       sum.count += row.count;
       at += run;

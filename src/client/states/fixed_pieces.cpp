@@ -52,9 +52,7 @@ bool HasFixed(const Schema& schema, std::span<const Source> pieces) {
          std::ranges::any_of(pieces, [&](const Source& piece) { return IsFixed(schema, piece); });
 }
 
-bool FixedPieces::Load::HasFresh() const {
-  return !std::ranges::all_of(given, &Kept::saved);
-}
+bool FixedPieces::Load::HasFresh() const { return !std::ranges::all_of(given, &Kept::saved); }
 
 void FixedPieces::Count(std::uint32_t number, const ArraySpec& array, const FixedSum& sum,
                         Totals& totals) const {

@@ -23,7 +23,8 @@ class FixedPieces {
     std::vector<Step> given_to;  // The last steps that had it in a put before their seal.
   };
 
-  // What a commit says of its pieces. It leaves out the shared arrays, whose values the ledger sees.
+  // What a commit says of its pieces. It leaves out the shared arrays, whose values the ledger
+  // sees.
   struct Totals {
     std::uint64_t sum = 0;
     core::FixedCounts counts{};
@@ -65,7 +66,8 @@ class FixedPieces {
 
   [[nodiscard]] static Place PlaceOf(const Source& piece);
   [[nodiscard]] std::shared_ptr<Kept> Find(const Source& piece) const;
-  void Count(std::uint32_t number, const ArraySpec& array, const FixedSum& sum, Totals& totals) const;
+  void Count(std::uint32_t number, const ArraySpec& array, const FixedSum& sum,
+             Totals& totals) const;
   void Keep(Step step, const std::shared_ptr<Kept>& kept, const Load& load);
   void AddLacking(const Schema& schema, Step step, Load& load, std::vector<Source>& pieces) const;
 

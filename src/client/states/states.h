@@ -226,9 +226,9 @@ struct PutCall {
   std::shared_ptr<const FixedPieces::Load> fixed{};
   std::uint64_t serial = 0;  // Ascends along a line of puts.
   std::shared_ptr<DraftState> draft{};
-  bool saved = false;  // By a batch, or as a draft's add.
-  bool alone = false;  // It joins no more batches.
-  bool only_repeats = false;  // It fails unless the step has it already.
+  bool saved = false;           // By a batch, or as a draft's add.
+  bool alone = false;           // It joins no more batches.
+  bool only_repeats = false;    // It fails unless the step has it already.
   bool asks_if_sealed = false;  // See wire::Begin.
 
   // For a commit, or whatever will become one.

@@ -186,7 +186,8 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   if (stored && !call.saved) {
     if (Status may = CheckMaySeal(*writer, call); !may) co_return may;
     stored = co_await Save(tries, *writer, turn, call);
-    if (!stored && call.fixed) stored = co_await RepeatApart(tries, *writer, turn, call, stored.error());
+    if (!stored && call.fixed)
+      stored = co_await RepeatApart(tries, *writer, turn, call, stored.error());
   }
   saving.End(stored);
   if (stored && call.draft) call.draft->Learn(call.schema);

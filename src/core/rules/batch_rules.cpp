@@ -124,8 +124,8 @@ class BatchJudge {
   [[nodiscard]] std::optional<Boxes> OpenSeries(const BatchedPart& part) {
     auto& layout = commit_.layout;
     if (!layout || !layout->body || DigestOf(layout->body->outline) != layout->digest ||
-        commit_.seal || !commit_.shared.empty() || commit_.fixed_sum != 0 || !commit_.fixed_counts.empty() ||
-        part.series.size() % sizeof commit_.contents.low != 0) {
+        commit_.seal || !commit_.shared.empty() || commit_.fixed_sum != 0 ||
+        !commit_.fixed_counts.empty() || part.series.size() % sizeof commit_.contents.low != 0) {
       return std::nullopt;
     }
     std::optional<Boxes> boxes = OpenLayout(context_.state, *std::exchange(layout->body, {}));

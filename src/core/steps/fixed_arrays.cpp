@@ -17,8 +17,7 @@ FixedCount CountIn(const auto& counts, std::uint64_t key) {
 }
 
 // Neither hash depends on the order of the arrays, or on the others among them.
-std::optional<FixedArrays> FixedOf(const StagedStep& staged, const Commit& seal,
-                                   bool repeats) {
+std::optional<FixedArrays> FixedOf(const StagedStep& staged, const Commit& seal, bool repeats) {
   FixedArrays fixed{.epoch = staged.epoch, .sum = staged.contents.fixed_sum};
   if (!repeats) fixed.sum += seal.fixed_sum;
   const std::vector<ArraySpec>& arrays = staged.declaration().arrays;
@@ -74,7 +73,8 @@ void CountFixed(State& state, StagedStep& staged, const Commit& put) {
   staged.contents.fixed_sum += put.fixed_sum;
   const std::vector<ArraySpec>& arrays = staged.declaration().arrays;
   for (const auto& [number, count] : put.fixed_counts) {
-    if (number < arrays.size() && arrays[number].fixed) staged.contents.fixed_counts[number] += count;
+    if (number < arrays.size() && arrays[number].fixed)
+      staged.contents.fixed_counts[number] += count;
   }
   if (!put.fixed_counts.empty()) ReckonStep(state, staged);
 }

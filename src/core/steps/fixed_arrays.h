@@ -10,8 +10,7 @@ namespace sluice::core {
 // would differ from the stream's. If it `repeats` a put, the step has counted that.
 [[nodiscard]] Result<std::optional<FixedArrays>> FixedAfter(const Stream& stream,
                                                             const StagedStep& staged,
-                                                            const Commit& seal,
-                                                            bool repeats);
+                                                            const Commit& seal, bool repeats);
 
 // For a put that has been added to the step.
 void CountFixed(State& state, StagedStep& staged, const Commit& put);

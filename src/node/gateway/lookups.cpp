@@ -74,8 +74,7 @@ bool HasPut(const core::StagedStep& staged, const wire::Outline& put) {
 
 // The ledger will find that the put is a repeat, or refuse it, whatever its bytes are.
 bool NeedsNoBytes(const core::StagedStep& staged, const wire::Outline& put) {
-  return HasPut(staged, put) ||
-         put.bytes > staged.expected_bytes - staged.contents.written_bytes;
+  return HasPut(staged, put) || put.bytes > staged.expected_bytes - staged.contents.written_bytes;
 }
 
 // The same for a put in a series. That takes a search, so only a put that would be held up asks.
@@ -303,7 +302,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   }
   if (const std::optional<core::FixedArrays>& fixed = StreamOf(staged).fixed)
     grant.counted_fixed = fixed->epoch == begin.epoch;
-  grant.sealed_without = begin.asks_if_sealed && begin.outline && core::HasSealed(staged, begin.participant) &&
+  grant.sealed_without = begin.asks_if_sealed && begin.outline &&
+                         core::HasSealed(staged, begin.participant) &&
                          !HasPut(staged, *begin.outline) && !RepeatsSeries(staged, begin);
   if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
