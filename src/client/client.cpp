@@ -7,6 +7,7 @@
 #include <chrono>
 
 #include "client/archive_calls.h"
+#include "client/convoy.h"
 #include "client/handles.h"
 #include "client/mpi_presence.h"
 #include "client/packed_pieces.h"
@@ -36,15 +37,19 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
                        PutOptions options, CopiesOfPieces copies = {}) {
   const auto schema =
       declaration != nullptr ? writer->SchemaOf(*declaration, options.edition) : nullptr;
-  PutCall call{step, schema.value_or(nullptr), {pieces.begin(), pieces.end()}, options.seal};
-  call.copies = std::move(copies);
-  if (!schema) call.valid = Fail(schema.error());
   if (mode == Mode::kBlocking) options.buffer = 0;
   if (mode == Mode::kBackground && MayLinger(*writer, pieces, options)) {
     mode = Mode::kLingering;
   } else {
     writer->lingering_bytes = 0;
   }
+  if (mode == Mode::kLingering && schema && *schema) {
+    if (auto put = StartInConvoy(writer, step, *schema, pieces, options.timeout))
+      return *std::move(put);
+  }
+  PutCall call{step, schema.value_or(nullptr), {pieces.begin(), pieces.end()}, options.seal};
+  call.copies = std::move(copies);
+  if (!schema) call.valid = Fail(schema.error());
   return StartPutCall(writer, mode, options.timeout, std::move(call), options.buffer);
 }
 

@@ -19,8 +19,8 @@ struct DraftHandle {
   DraftHandle& operator=(const DraftHandle&) = delete;
   ~DraftHandle() { Drop(); }
 
-  Status Add(std::vector<Source> pieces, AddOptions options) {
-    const Result<DraftState::Next> next = state->Hold(pieces);
+  Status Add(std::span<const Source> given, AddOptions options) {
+    const Result<DraftState::Next> next = state->Hold(given);
     if (!next) {
       writer->driver->Tell([writer = writer->state, draft = state](Session& /*session*/) {
         Session::Enrol(*writer, draft);
@@ -30,6 +30,7 @@ struct DraftHandle {
     if (*next == DraftState::Next::kAnnounce) Keep(Announce());
     if (*next == DraftState::Next::kSend) Keep(Start(Mode::kBackground, kDefaultTimeout, {}));
     if (*next != DraftState::Next::kPut) return {};
+    std::vector pieces(given.begin(), given.end());
     if (options.buffer == 0)
       return Start(Mode::kBlocking, options.timeout, std::move(pieces)).Wait();
     Pending<void> put =
@@ -95,7 +96,7 @@ Draft Writer::Begin(Step step) const {
 
 Status Draft::Add(std::span<const Source> pieces, AddOptions options) const {
   try {
-    return handle_->Add({pieces.begin(), pieces.end()}, options);
+    return handle_->Add(pieces, options);
   } catch (const std::bad_alloc&) {
     handle_->Drop();
     throw;

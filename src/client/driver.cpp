@@ -152,7 +152,10 @@ bool Driver::Wait(const std::shared_ptr<Slot>& slot, const std::atomic<bool>& en
 
 void Driver::Cancel(const std::shared_ptr<Slot>& slot) {
   if (slot->done || Forked() || Done(*slot)) return;
-  Post([this, slot] { End(*slot); });
+  Post([this, slot] {
+    if (const std::shared_ptr<Group> group = slot->group.lock()) group->Disband();
+    End(*slot);
+  });
   Await(*slot, false);
 }
 
@@ -179,6 +182,12 @@ void Driver::Linger(io::Task task) {
   const io::Uncancellable uncancellable;
   const Lock lock(mutex_);
   lingering_.push_back(std::move(task));
+  last_group_ = nullptr;
+  NoteLingering();
+}
+
+void Driver::NoteLingering() {
+  ++lingering_calls_;
   polled_ = false;
   last_lingered_at_ = loop_->Now();
   if (lingers_.exchange(true)) return;
@@ -192,7 +201,8 @@ void Driver::PostLingering() {
   if (lingering_.empty()) return;
   const io::Uncancellable uncancellable;
   const io::Shortage::Scope scope(&shortage_);
-  background_calls_ += lingering_.size();
+  background_calls_ += std::exchange(lingering_calls_, 0);
+  last_group_ = nullptr;
   if (!shortage_.struck()) {
     io::Survive([&] {
       loop_->Post([tasks = std::move(lingering_)]() mutable {

@@ -34,6 +34,8 @@ class Driver {
  public:
   static tl::unexpected<Error> Cancelled() { return Fail(Code::kCancelled, "cancelled"); }
 
+  struct Group;
+
   // What a caller and the loop share about one call.
   struct Slot : boost::intrusive::list_base_hook<
                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -41,6 +43,7 @@ class Driver {
     virtual void Spoil(Error why) = 0;
 
     Mode mode = Mode::kBlocking;
+    std::weak_ptr<Group> group;
     std::unique_ptr<Operation> operation;  // on the loop
     bool ended = false;                    // on the loop
     std::atomic<bool> done = false;        // set under the mutex
@@ -50,6 +53,13 @@ class Driver {
     void Spoil(Error why) override { result = Fail(std::move(why)); }
 
     Result<T> result = Cancelled();  // Read it once the call is done.
+  };
+
+  // Lingering calls that run as one, until any of them is cancelled. It begins or ends each of
+  // them.
+  struct Group : Outcome<void> {
+    virtual void Start() = 0;
+    virtual void Disband() = 0;
   };
 
   [[nodiscard]] static Result<std::shared_ptr<Driver>> Create(ClientOptions options);
@@ -62,19 +72,43 @@ class Driver {
   std::shared_ptr<Outcome<T>> Start(Mode mode, Timeout timeout, Make make) {
     auto slot = std::make_shared<Outcome<T>>();
     slot->mode = mode;
-    Launch(mode, [this, slot, timeout, make = std::move(make)]() mutable {
-      auto operation = session_->Run<T>(
-          timeout, [&](Tries& tries) { return make(*session_, tries); },
-          [this, slot](Result<T> result) {
-            slot->result = std::move(result);
-            End(*slot);
-          });
-      if (slot->ended) return;
-      slot->operation = std::move(operation);
-      running_.push_back(*slot);
-    });
+    Launch(mode,
+           [this, slot, timeout, make = std::move(make)]() mutable { Begin(slot, timeout, make); });
     return slot;
   }
+
+  // For a lingering call. `join(last)` is given the group that was the last to linger, or null, and
+  // returns the one that the call has joined, or null. False if there is none.
+  template <class Join>
+  bool LingerInGroup(Join join) {
+    const io::Uncancellable uncancellable;
+    const Lock lock(mutex_);
+    const std::shared_ptr<Group> group = join(last_group_);
+    if (!group) return false;
+    if (group != last_group_) lingering_.emplace_back([group] { group->Start(); });
+    last_group_ = group;
+    NoteLingering();
+    return true;
+  }
+
+  // These three are for the loop. `done` is called with the slot's result set, and must end it.
+  template <class T, class Make, class Done>
+  void Begin(const std::shared_ptr<Outcome<T>>& slot, Timeout timeout, Make& make, Done done) {
+    auto operation = session_->Run<T>(
+        timeout, [&](Tries& tries) { return make(*session_, tries); },
+        [slot, done](Result<T> result) {
+          slot->result = std::move(result);
+          done(*slot);
+        });
+    if (slot->ended) return;
+    slot->operation = std::move(operation);
+    running_.push_back(*slot);
+  }
+  template <class T, class Make>
+  void Begin(const std::shared_ptr<Outcome<T>>& slot, Timeout timeout, Make& make) {
+    Begin(slot, timeout, make, [this](Slot& ended) { End(ended); });
+  }
+  void End(Slot& slot);
 
   template <class T, class Make>
   Result<T> Run(Timeout timeout, Make make) {
@@ -117,12 +151,12 @@ class Driver {
     if (shortage_.struck()) loop_->Wake();
   }
   void Linger(io::Task task);
-  // The caller has the lock, for both. The second gives how long they may yet linger.
+  // The caller has the lock, for these three. The last gives how long they may yet linger.
+  void NoteLingering();
   void PostLingering();
   Duration PostLingeringIfDue();
   void NoteTold();
   void Launch(Mode mode, io::Task task);
-  void End(Slot& slot);
   // False if interrupted.
   bool Await(Slot& slot, bool interruptible, const std::atomic<bool>& enough = false);
   void Drive(Lock& lock, Duration limit);
@@ -159,7 +193,9 @@ class Driver {
   bool broken_ = false;  // The loop runs no more, and touches no caller's memory.
   std::size_t background_calls_ = 0;
   std::size_t blocked_callers_ = 0;
-  std::vector<io::Task> lingering_;    // They are not yet among the background calls.
+  std::vector<io::Task> lingering_;  // They are not yet among the background calls.
+  std::size_t lingering_calls_ = 0;
+  std::shared_ptr<Group> last_group_;  // If it is the last of them.
   std::atomic<bool> lingers_ = false;  // Whether there are any.
   bool polled_ = false;  // The program has asked after a call, since the last of them.
   Instant first_lingered_at_;

@@ -108,6 +108,16 @@ class Call {
     return Pending<T>(std::move(call));
   }
 
+  // The same for a call that `join()` may make part of a group. That gives its slot, or null.
+  template <class Owner, class Join>
+  static std::optional<Pending<T>> Adopt(const std::shared_ptr<Owner>& owner, Join join,
+                                         Hooks hooks) {
+    auto call = std::make_unique<Call>(owner, owner->driver, std::move(hooks));
+    call->slot_ = join();
+    if (!call->slot_) return std::nullopt;
+    return Pending<T>(std::move(call));
+  }
+
   Call(std::shared_ptr<const void> owner, std::shared_ptr<Driver> driver, Hooks hooks)
       : owner_(std::move(owner)), driver_(std::move(driver)), hooks_(std::move(hooks)) {}
   Call(const Call&) = delete;
@@ -159,7 +169,9 @@ class Call {
 
  private:
   void NoteAwaited() {
-    if (hooks_.notice) hooks_.notice->awaited = true;
+    if (!hooks_.notice || hooks_.notice->awaited) return;
+    hooks_.notice->awaited = true;
+    if (hooks_.notice->of_bundle) hooks_.notice->of_bundle->awaited = true;
   }
   // False if interrupted.
   bool AwaitEnd() {

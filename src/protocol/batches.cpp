@@ -45,21 +45,25 @@ Member TakeSeries(std::span<Member>& rest) {
     }
     const Layout more = PiecesOf(next);
     pieces += more.size();
-    if (more.empty() || pieces > kMaxPieces ||
-        more[0].first_array < layout.back().first_array + layout.back().arrays) {
+    if (more.empty() || pieces > kMaxPieces || !MayFollow(layout, more[0].first_array)) {
       break;
     }
     for (const Patch& piece : more)
       Append(layout, piece.first_array, piece.element_bytes, piece.box);
-    const std::uint64_t contents = boost::endian::native_to_little(next.contents.low);
-    std::ranges::copy(std::as_bytes(std::span(&contents, 1)), std::back_inserter(head.series));
+    head.Extend(next.contents);
     head.spent_ms = std::max(head.spent_ms, next.spent_ms);
   }
-  if (!head.series.empty()) head.layout = Pack(layout);
+  if (!layout.empty() && !head.series.empty()) head.layout = Pack(layout);
   return head;
 }
 
 }  // namespace
+
+void Member::Extend(const Digest& more) {
+  const std::uint64_t low = boost::endian::native_to_little(more.low);
+  const ByteView bytes = std::as_bytes(std::span(&low, 1));
+  series.insert(series.end(), bytes.begin(), bytes.end());
+}
 
 std::vector<Member> Condense(std::vector<Member> members) {
   std::vector<Member> fewer;

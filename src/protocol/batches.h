@@ -12,8 +12,8 @@
 
 namespace sluice::core {
 
-// One put, with the fields of a Commit that are its own. Or else a series, which only Condense
-// makes: one put for each array of the layout, none of which seals.
+// One put, with the fields of a Commit that are its own. Or else a series, which has
+// one put for each array of the layout, none of which seals.
 struct Member {
   Rank participant = 0;
   bool seal = false;
@@ -29,6 +29,8 @@ struct Member {
   FixedCounts fixed_counts{};
 
   [[nodiscard]] std::uint32_t puts() const { return 1 + series.size() / sizeof contents.low; }
+  // Makes it a series with one more put. Its layout is the caller's to change.
+  void Extend(const Digest& more);
 };
 
 // Its other fields are as in a Commit. An Outcome with an error holds for all of its puts.
@@ -52,6 +54,11 @@ struct Unaccepted {
   // stripes, or needs a check of lists, which only a Commit can bring.
   std::optional<Error> error{};
 };
+
+// Whether a series with that layout may go on with a put of the array.
+[[nodiscard]] inline bool MayFollow(const Layout& series, std::uint32_t array) {
+  return series.empty() || array >= series.back().first_array + series.back().arrays;
+}
 
 // The same puts in the same order, with neighbours as one series where that can be: they are of one
 // author, of one array each, and in ascending order both of arrays and of bytes, with no gap.

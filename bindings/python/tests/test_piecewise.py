@@ -159,6 +159,57 @@ def test_ranks_add_lists_shared_values_and_converted_ones(
     check(client, stream, {**expected, "time": np.array(4.0)})
 
 
+@pytest.mark.parametrize("way", ["started", "added"])
+def test_levels_of_strided_fields_in_any_order(
+    client: sluice.Client, stream: str, way: str
+) -> None:
+    draw = np.random.default_rng(2)
+    arrays = {f"v{n}": draw.random((n + 1, 3 + 300 * (n % 2), 2)) for n in range(8)}
+    layout, writer = declaration_of(arrays), client.writer(stream)
+    levels = [
+        sluice.Piece(name, np.asfortranarray(values)[level : level + 1], (level, 0, 0))
+        for name, values in arrays.items()
+        for level in range(len(values))
+    ]
+    for step in 0, 1, 1:  # Each time a few are given twice.
+        calls = [[levels[at % len(levels)]] for at in draw.permutation(len(levels) + 3 * step)]
+        if way == "added":
+            with writer.begin(step, layout) as draft:
+                for call in calls:
+                    draft.add(call)
+        else:
+            puts = [writer.start_put(step, call, layout, seal=False) for call in calls]
+            assert not any(map(code_of, [*puts, writer.start_put(step, {}, layout)]))
+    check(client, stream, arrays, 0)
+    check(client, stream, arrays, 1)
+
+
+@pytest.mark.parametrize("end", ["cancelled", "timeout"])
+def test_started_puts_that_leave_as_one_end_one_by_one(
+    client: sluice.Client, stream: str, end: str
+) -> None:
+    arrays = fields(6)
+    writer, layout = held_up(client, stream, arrays)
+    timeout = 1 if end == "timeout" else 60
+    puts = [
+        writer.start_put(1, {name: values}, layout, seal=False, timeout=timeout)
+        for name, values in arrays.items()
+    ]
+    seal = writer.start_put(1, {}, layout)
+    if end == "timeout":
+        assert list(map(code_of, puts)) == [errors.BackpressureError] * 6
+    else:
+        writer._pending.remove(puts[2])
+        puts.pop(2)._handle.drop()  # As the end of a `with` block cancels it.
+    make_room(client, stream)
+    assert code_of(seal) is errors.CancelledError
+    if end == "cancelled":
+        assert not any(map(code_of, puts))
+    lacking = arrays if end == "timeout" else {"v2": arrays["v2"]}
+    assert not any(map(code_of, start_all(writer, 1, lacking, layout)))
+    check(client, stream, arrays, 1)
+
+
 def test_small_adds_wait_only_once_the_buffer_is_full(client: sluice.Client, stream: str) -> None:
     arrays = fields(100, 25_000)
     writer, layout = held_up(client, stream, arrays)

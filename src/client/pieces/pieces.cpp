@@ -64,6 +64,13 @@ Status CheckPiece(const P& piece, const ArraySpec& array) {
   return {};
 }
 
+template <class P>
+Result<std::uint32_t> CheckedArrayOf(const Schema& schema, const P& piece) {
+  return schema.Find(piece.array).and_then([&](std::uint32_t array) {
+    return CheckPiece(piece, schema.declaration().arrays[array]).map([&] { return array; });
+  });
+}
+
 // The elements of `part`, in memory that holds `whole` with these strides (empty: packed).
 geometry::Strided Select(const Box& part, const Box& whole, std::span<const std::int64_t> strides,
                          std::size_t element_bytes) {
@@ -185,6 +192,10 @@ Result<std::uint32_t> Schema::Find(const std::string& array) const {
   return found->second;
 }
 
+Result<std::uint32_t> CheckSource(const Schema& schema, const Source& piece) {
+  return CheckedArrayOf(schema, piece);
+}
+
 template <class P>
 Result<std::vector<Numbered<P>>> CheckPieces(const Schema& schema, const std::vector<P>& pieces) {
   if (pieces.size() > kMaxPieces) {
@@ -194,11 +205,8 @@ Result<std::vector<Numbered<P>>> CheckPieces(const Schema& schema, const std::ve
   std::vector<Numbered<P>> order;
   order.reserve(pieces.size());
   for (const P& piece : pieces) {
-    const Result<std::uint32_t> array = schema.Find(piece.array);
+    const Result<std::uint32_t> array = CheckedArrayOf(schema, piece);
     if (!array) return Fail(array.error());
-    if (Status valid = CheckPiece(piece, schema.declaration().arrays[*array]); !valid) {
-      return Fail(valid.error());
-    }
     const bool all_skipped = piece.list && piece.list.sorted().indices.empty();
     if (geometry::Elements(piece.box.count) > 0 && !all_skipped) order.push_back({*array, &piece});
   }

@@ -43,6 +43,9 @@ struct Numbered {
 // The error names the array.
 [[nodiscard]] Status CheckInside(const Box& box, const ArraySpec& array);
 
+// Gives the number of its array.
+[[nodiscard]] Result<std::uint32_t> CheckSource(const Schema& schema, const Source& piece);
+
 // The pieces without the empty ones, by array and then by place, so that the order in which they
 // were given makes no difference.
 template <class P>

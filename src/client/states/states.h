@@ -22,6 +22,7 @@
 
 namespace sluice::client {
 
+class Bundle;
 class DraftState;
 class PutBuffer;
 class Tries;
@@ -226,10 +227,14 @@ struct PutCall {
   std::shared_ptr<const FixedPieces::Load> fixed{};
   std::uint64_t serial = 0;  // Ascends along a line of puts.
   std::shared_ptr<DraftState> draft{};
-  bool saved = false;           // By a batch, or as a draft's add.
-  bool alone = false;           // It joins no more batches.
-  bool only_repeats = false;    // It fails unless the step has it already.
-  bool asks_if_sealed = false;  // See wire::Begin.
+  bool saved = false;                      // By a batch, or as a draft's add.
+  bool alone = false;                      // It joins no more batches.
+  bool only_repeats = false;               // It fails unless the step has it already.
+  bool asks_if_sealed = false;             // See wire::Begin.
+  std::shared_ptr<const Bundle> bundle{};  // If it stands for the puts of one.
+  std::shared_ptr<const void> memory{};    // Of its bytes, if they are a copy.
+  // For a put that was in a bundle: its place in the writer's queue. It has its serial already.
+  std::optional<std::list<Queued>::iterator> ahead_of{};
 
   // For a commit, or whatever will become one.
   void TellOfFixed(auto& commit) const {

@@ -21,6 +21,7 @@ class UnsavedPuts {
     std::uint64_t first_put_after = UINT64_MAX;  // Its caller saw that it was refused for good.
     std::atomic<bool> awaited =
         false;  // Its caller has waited for it, or asked whether it is done.
+    std::shared_ptr<Notice> of_bundle{};
   };
 
   // Lasts as long as a put does. Unless it is told that the put was saved, that has failed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/writing/bundle.h"
 #include "client/writing/contents.h"
 #include "transfer/memory/put_bytes.h"
 
@@ -20,7 +21,9 @@ bool HasOneArray(const PutCall* call) {
 // The ledger keeps puts of ascending arrays as one series. Puts of different arrays cannot meet, so
 // no outcome depends on their order.
 void SortByArray(std::span<PutCall*> calls) {
-  const auto sortable = [](const PutCall* call) { return !call->seal && HasOneArray(call); };
+  const auto sortable = [](const PutCall* call) {
+    return !call->seal && !call->bundle && HasOneArray(call);
+  };
   const auto array = [](const PutCall* call) { return call->contents->layout[0].first_array; };
   for (auto first = calls.begin(); first != calls.end();) {
     const auto end = std::find_if_not(first, calls.end(), sortable);
@@ -37,15 +40,23 @@ PutCall* FindCall(std::span<PutCall* const> line, std::uint64_t serial) {
 
 }  // namespace
 
+std::uint64_t BytesInBatch(const PutCall& call) {
+  return call.bundle ? call.bundle->bytes() : core::BytesOf(call.contents->layout);
+}
+
 Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Author& author) {
   std::vector<PutCall*> sorted(calls.begin(), calls.end());
   SortByArray(sorted);
   std::uint64_t total = 0;
-  for (const PutCall* call : calls) total += core::BytesOf(call->contents->layout);
+  for (const PutCall* call : calls) total += BytesInBatch(*call);
   bytes_.resize(total);
   seats_.reserve(calls.size());
   std::uint64_t start = 0;
   for (PutCall* const call : sorted) {
+    if (call->bundle) {
+      start = AddBundle(*call, {.participant = participant, .author = author}, start);
+      continue;
+    }
     const PutContents& contents = *call->contents;
     const ByteSpan own = ByteSpan(bytes_).subspan(start, core::BytesOf(contents.layout));
     if (!CopyBytes(contents, own) || !TakeFlaws(*call)) {
@@ -65,26 +76,51 @@ Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Auth
       member.contents = transfer::Fragment(own).DigestAt(0);
     }
     seats_.push_back({call->serial, std::move(member)});
-    AddParts(contents, start);
-    start += own.size();
+    for (const transfer::PutJob::Part& part : contents.parts)
+      start = AddPart(part.pattern.bytes(), part.grid, start);
   }
   bytes_.resize(start);
 }
 
-void Batch::AddParts(const PutContents& contents, std::uint64_t start) {
-  for (const transfer::PutJob::Part& part : contents.parts) {
-    const std::uint64_t bytes = part.pattern.bytes();
-    const bool is_short = bytes < kShortPartBytes;
-    const packing::Grid grid = is_short ? packing::Grid{part.grid.dtype} : part.grid;
-    if (is_short && !parts_.empty() && parts_.back().grid.dtype == grid.dtype &&
-        parts_.back().grid.row == 0) {
-      parts_.back().pattern.run_bytes += bytes;
-    } else {
-      parts_.push_back(
-          {.base = bytes_.data() + start, .pattern = {.run_bytes = bytes}, .grid = grid});
+std::uint64_t Batch::AddBundle(const PutCall& call, const core::Member& blank,
+                               std::uint64_t start) {
+  const std::vector<const Bundle::Put*> order = call.bundle->InSeries();
+  for (auto put = order.begin(); put != order.end();) {
+    core::Member member = blank;
+    member.start = start;
+    core::Layout layout;
+    for (; put != order.end() && core::MayFollow(layout, (*put)->array); ++put) {
+      const ByteView bytes = call.bundle->BytesOf(**put);
+      std::ranges::copy(bytes, bytes_.data() + start);
+      const Digest contents = transfer::Fragment(bytes).DigestAt(0);
+      layout.empty() ? void(member.contents = contents) : member.Extend(contents);
+      core::Append(layout, (*put)->array, SizeOf((*put)->grid.dtype), (*put)->box);
+      start = AddPart(bytes.size(), (*put)->grid, start);
     }
-    start += bytes;
+    member.layout = core::Pack(layout);
+    const std::uint32_t puts = member.puts();
+    seats_.push_back({call.serial, std::move(member), puts});
   }
+  return start;
+}
+
+std::uint64_t Batch::AddPart(std::uint64_t bytes, packing::Grid grid, std::uint64_t start) {
+  const bool is_short = bytes < kShortPartBytes;
+  if (is_short) grid = {grid.dtype};
+  if (is_short && !parts_.empty() && parts_.back().grid.dtype == grid.dtype &&
+      parts_.back().grid.row == 0) {
+    parts_.back().pattern.run_bytes += bytes;
+  } else {
+    parts_.push_back(
+        {.base = bytes_.data() + start, .pattern = {.run_bytes = bytes}, .grid = grid});
+  }
+  return start + bytes;
+}
+
+std::size_t Batch::puts() const {
+  std::size_t puts = 0;
+  for (const Seat& seat : seats_) puts += seat.puts;
+  return puts;
 }
 
 std::vector<core::Member> Batch::TakeMembers(std::span<PutCall* const> line, bool may_seal) {
@@ -98,10 +134,10 @@ std::vector<core::Member> Batch::TakeMembers(std::span<PutCall* const> line, boo
   return members;
 }
 
-std::vector<PutCall*> Batch::CallsOfMembers(std::span<PutCall* const> line) const {
+std::vector<PutCall*> Batch::CallsOfPuts(std::span<PutCall* const> line) const {
   std::vector<PutCall*> calls;
-  calls.reserve(seats_.size());
-  for (const Seat& seat : seats_) calls.push_back(FindCall(line, seat.call));
+  calls.reserve(puts());
+  for (const Seat& seat : seats_) calls.insert(calls.end(), seat.puts, FindCall(line, seat.call));
   return calls;
 }
 

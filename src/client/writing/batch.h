@@ -12,29 +12,35 @@ namespace sluice::client {
 
 inline constexpr std::size_t kMostInBatch = 4096;
 
+// For a call that has its contents.
+[[nodiscard]] std::uint64_t BytesInBatch(const PutCall& call);
+
 // It has its own copy of their bytes, so any of the puts may be cancelled while it is on its way.
 class Batch {
  public:
   // Takes `calls`, which have their contents, up to the first whose bytes are flawed.
   Batch(std::span<PutCall* const> calls, Rank participant, const core::Author& author);
 
-  [[nodiscard]] std::size_t size() const { return seats_.size(); }
+  [[nodiscard]] std::size_t puts() const;
   [[nodiscard]] std::uint64_t bytes() const { return bytes_.size(); }
   [[nodiscard]] std::vector<transfer::PutJob::Part> TakeParts() { return std::move(parts_); }
 
   // `line` has the calls that still wait, in their order. The others are left out.
   [[nodiscard]] std::vector<core::Member> TakeMembers(std::span<PutCall* const> line,
                                                       bool may_seal);
-  // For each of those members, its call. Null if that has ended since.
-  [[nodiscard]] std::vector<PutCall*> CallsOfMembers(std::span<PutCall* const> line) const;
+  // For each put of those members, its call. Null if that has ended since.
+  [[nodiscard]] std::vector<PutCall*> CallsOfPuts(std::span<PutCall* const> line) const;
 
  private:
   struct Seat {
     std::uint64_t call = 0;  // Its serial.
     core::Member member;
+    std::uint32_t puts = 1;
   };
 
-  void AddParts(const PutContents& contents, std::uint64_t start);
+  // Both return where its bytes end.
+  std::uint64_t AddBundle(const PutCall& call, const core::Member& blank, std::uint64_t start);
+  std::uint64_t AddPart(std::uint64_t bytes, packing::Grid grid, std::uint64_t start);
 
   std::vector<Seat> seats_;
   Bytes bytes_;

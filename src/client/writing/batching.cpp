@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/writing/batch.h"
+#include "client/writing/bundle.h"
 #include "client/writing/contents.h"
 #include "client/writing/draft.h"
 #include "client/writing/fixed_order.h"
@@ -51,10 +52,11 @@ std::vector<PutCall*> Choose(const WriterState& writer, std::vector<PutCall*> li
     if (may_repeat || (call->seal && !IsClearToSeal(writer, *call))) break;
     if ((call->seal && in_doubt) || !Prepare(writer, *call, schema)) break;
     in_doubt = in_doubt || MayChangeSeals(*call);
-    const std::uint64_t own = core::BytesOf(call->contents->layout);
+    const std::uint64_t own = BytesInBatch(*call);
     bytes += own;
-    patches += call->contents->layout.size();
-    if (own > kMostSmallPutBytes || bytes > writer.batch_bytes || patches > kMostPatches) break;
+    patches += call->bundle ? call->bundle->size() : call->contents->layout.size();
+    if (own > kMostSmallPutBytes && !call->bundle) break;
+    if (bytes > writer.batch_bytes || patches > kMostPatches) break;
     ++count;
     if (call->seal) break;
   }
@@ -75,10 +77,14 @@ void NoteOutcomes(std::span<PutCall* const> calls, std::span<const core::Unaccep
                              return some.error.has_value();
                            });
   const bool were_refused = had_bytes && !had_repeats;
+  for (PutCall* const call : calls) {
+    if (call != nullptr) call->saved = true;
+  }
   for (std::size_t index = 0; index < calls.size(); ++index) {
-    if (calls[index] == nullptr) continue;
-    calls[index]->saved = answers[index] == nullptr;
-    calls[index]->alone = answers[index] != nullptr && (were_refused || answers[index]->error);
+    PutCall* const call = calls[index];
+    if (call == nullptr || answers[index] == nullptr) continue;
+    call->saved = false;
+    call->alone = call->bundle || were_refused || answers[index]->error;
   }
 }
 
@@ -95,12 +101,30 @@ void NoteOffered(const WriterState& writer, PutCall& call, const core::Member& m
 
 }  // namespace
 
+Steps<void> Writing::PutBundle(Tries& tries, WriterPtr writer,
+                               std::shared_ptr<QueuedBundle> queued) {
+  PutCall& call = queued->call;
+  tries.Concern(writer->stream, call.step);
+  tries.Follow(writer->errand);
+  Turn& turn = queued->turn.emplace(loop_, *writer, &call);
+  auto waiting = AwaitTurn(tries, writer, turn, call);
+  co_await waiting;
+  if (!call.saved) {
+    if (writer->ended) co_return Fail(Code::kCancelled, "the writer is closed");
+    const Status saved = co_await Save(tries, *writer, turn, call);
+    if (!saved) co_return saved;
+  }
+  if (writer->unsaved.HasFailures(call.step))
+    writer->unsaved.NoteSaved(call.step, call.bundle->Places());
+  co_return Status();
+}
+
 Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& turn, PutCall& leader,
                               const wire::Grant& grant) {
   const std::vector<PutCall*> chosen = Choose(writer, turn.Line(kMostInBatch));
-  if (chosen.size() < 2) co_return Status();
+  if (chosen.size() < (leader.bundle ? 1U : 2U)) co_return Status();
   Batch batch(chosen, writer.participant, writer.author(grant.lease_dropped));
-  if (batch.size() < 2) co_return Status();
+  if (batch.puts() < 2) co_return Status();
 
   PreparedBatch prepared{writer.stream, writer.epoch, writer.life, {leader.step, grant.generation}};
   prepared.commit.as_of = grant.index;
@@ -113,16 +137,19 @@ Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& tur
     const auto seal = std::ranges::find_if(line, &PutCall::seal);
     std::vector<core::Member> members =
         batch.TakeMembers(line, seal != line.end() && IsClearToSeal(writer, **seal));
-    const std::vector<PutCall*> calls = batch.CallsOfMembers(line);
-    for (std::size_t index = 0; index < calls.size(); ++index)
-      NoteOffered(writer, *calls[index], members[index]);
+    const std::vector<PutCall*> calls = batch.CallsOfPuts(line);
+    std::size_t index = 0;
+    for (const core::Member& member : members) {
+      if (!calls[index]->bundle) NoteOffered(writer, *calls[index], member);
+      index += member.puts();
+    }
     seals = !members.empty() && members.back().seal;
     return members;
   };
   const std::uint64_t limit = std::exchange(writer.batch_bytes, batch.bytes() / 2);
   auto carrying = carrier_.PutBatch(tries, std::move(prepared));
   Result<std::vector<core::Unaccepted>> answer = co_await carrying;
-  std::vector<PutCall*> calls = batch.CallsOfMembers(turn.Line(kMostInBatch));
+  std::vector<PutCall*> calls = batch.CallsOfPuts(turn.Line(kMostInBatch));
 
   // The step may have been read and forgotten before the answer came. Only its seal is still known,
   // and this writer's could not have passed the others.
@@ -136,7 +163,7 @@ Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& tur
                                                             *calls.back()->offered, writer.life});
     const Result<wire::Outcome> sealed = co_await asked;
     if (sealed && sealed->rank_taken_at <= grant.index) answer.emplace();
-    calls = batch.CallsOfMembers(turn.Line(kMostInBatch));
+    calls = batch.CallsOfPuts(turn.Line(kMostInBatch));
   }
 
   if (answer) {

@@ -1,6 +1,7 @@
 #include "client/writing/draft.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/writing/batch.h"
 #include "client/writing/contents.h"
@@ -24,7 +25,8 @@ void PointAt(ByteView copy, PutContents& contents) {
 
 std::uint64_t DraftState::Held::cost() const {
   if (call.buffer) return 0;
-  return bytes.size() + kBytesOfEachPart * std::max<std::size_t>(call.contents->parts.size(), 1);
+  const std::size_t parts = call.bundle ? call.bundle->size() : call.contents->parts.size();
+  return BytesInBatch(call) + kBytesOfEachPart * std::max<std::size_t>(parts, 1);
 }
 
 Status DraftState::CheckTakesMore() const {
@@ -39,7 +41,7 @@ Status DraftState::TakesMore() const {
   return CheckTakesMore();
 }
 
-Result<DraftState::Next> DraftState::Hold(std::vector<Source>& pieces) {
+Result<DraftState::Next> DraftState::Hold(std::span<const Source> pieces) {
   const std::scoped_lock lock(mutex_);
   if (Status takes = CheckTakesMore(); !takes) return Fail(std::move(takes.error()));
   active_ = true;
@@ -49,31 +51,69 @@ Result<DraftState::Next> DraftState::Hold(std::vector<Source>& pieces) {
   return next;
 }
 
-Result<DraftState::Next> DraftState::TryToHold(std::vector<Source>& pieces) {
+Result<DraftState::Next> DraftState::TryToHold(std::span<const Source> pieces) {
   if (pieces.empty()) return Next::kNothing;
   // The writer keeps fixed arrays, on the loop.
   if (!schema_ || !AreSmall(pieces) || HasFixed(*schema_, pieces) ||
       held_bytes_ + kMostSmallPutBytes + kBytesOfEachPart * pieces.size() > kBufferBytes) {
     return Next::kPut;
   }
-  Held held{{.step = step_, .schema = schema_, .seal = false}, UnsavedPuts::PlacesOf(pieces)};
-  // Its shared pieces are taken out of the call, and it may yet have to be put.
-  const bool lends = !schema_->has_shared();
-  lends ? void(held.call.pieces.swap(pieces)) : void(held.call.pieces = pieces);
-  Result<PutContents> contents = ArrangePut(held.call, participant_);
-  lends ? pieces.swap(held.call.pieces) : held.call.pieces.clear();
-  if (!contents) return Fail(std::move(contents.error()));
-  const std::uint64_t bytes = core::BytesOf(contents->layout);
-  if (contents->may_overlap || bytes > kMostSmallPutBytes) return Next::kPut;
-  held.bytes.resize(bytes);
-  if (Status sound = CopyBytes(*contents, held.bytes); !sound) return Fail(sound.error());
-  PointAt(held.bytes, *contents);
-  held.call.contents = std::make_shared<const PutContents>(*std::move(contents));
-  Append(std::move(held));
+  if (!TryToBundle(pieces)) {
+    Result<std::optional<Held>> held = CopyOf(pieces);
+    if (!held) return Fail(std::move(held.error()));
+    if (!*held) return Next::kPut;
+    Append(**std::move(held));
+  }
   const bool is_first = !std::exchange(announced_, true);
   if (unsent_bytes_ < kBufferBytes / 2) return is_first ? Next::kAnnounce : Next::kNothing;
   unsent_bytes_ = 0;
   return Next::kSend;
+}
+
+bool DraftState::TryToBundle(std::span<const Source> pieces) {
+  if (open_) {
+    const std::uint64_t before = open_->bytes();
+    if (!open_->Take(pieces)) return false;
+    const std::uint64_t cost = open_->bytes() - before + kBytesOfEachPart;
+    held_bytes_ += cost;
+    unsent_bytes_ += cost;
+    return true;
+  }
+  std::shared_ptr<Bundle> bundle = Bundle::Of(schema_, pieces);
+  if (!bundle) return false;
+  Append({Bundle::CallOf(bundle, step_)});
+  serial_ += kMostInBatch;  // For its puts, if they are parted.
+  open_ = std::move(bundle);
+  return true;
+}
+
+Result<std::optional<DraftState::Held>> DraftState::CopyOf(std::span<const Source> pieces) const {
+  Held held{{step_, schema_, {pieces.begin(), pieces.end()}, /*seal=*/false}};
+  held.places = UnsavedPuts::PlacesOf(held.call.pieces);
+  Result<PutContents> contents = ArrangePut(held.call, participant_);
+  if (!contents) return Fail(std::move(contents.error()));
+  const std::uint64_t bytes = core::BytesOf(contents->layout);
+  if (contents->may_overlap || bytes > kMostSmallPutBytes) return std::nullopt;
+  const auto copy = std::make_shared<Bytes>(bytes);
+  if (Status sound = CopyBytes(*contents, *copy); !sound) return Fail(sound.error());
+  PointAt(*copy, *contents);
+  held.call.memory = copy;
+  held.call.pieces = std::vector<Source>();
+  held.call.contents = std::make_shared<const PutContents>(*std::move(contents));
+  return held;
+}
+
+void DraftState::Unbundle() {
+  const std::scoped_lock lock(mutex_);
+  const PutCall& whole = held_.front().call;
+  std::vector<Held> parted;
+  for (std::size_t index = 0; index < whole.bundle->size(); ++index) {
+    const Source piece = whole.bundle->PieceAt(index);
+    parted.push_back(CopyOf({&piece, 1}).value().value());
+    parted.back().call.serial = whole.serial + index;
+  }
+  held_.pop_front();
+  std::ranges::move(std::views::reverse(parted), std::front_inserter(held_));
 }
 
 void DraftState::Append(Held held) {
@@ -176,26 +216,32 @@ std::vector<PutCall*> DraftState::Unsaved(std::size_t most) {
   std::vector<PutCall*> calls;
   for (auto held = held_.begin(); held != held_.end() && calls.size() < most; ++held) {
     if (!held->call.saved) calls.push_back(&held->call);
+    if (held->call.bundle == open_) open_ = nullptr;
   }
   return calls;
 }
 
-Bytes DraftState::TakeSaved() {
+PastPut::Contents DraftState::FirstContents() const {
   const std::scoped_lock lock(mutex_);
-  Bytes places;
+  const auto first =
+      std::ranges::find(held_, false, [](const Held& held) { return held.call.saved; });
+  return first != held_.end() ? first->call.contents : nullptr;
+}
+
+void DraftState::FreeSaved(UnsavedPuts& unsaved) {
+  const std::scoped_lock lock(mutex_);
   for (; !held_.empty() && held_.front().call.saved; held_.pop_front()) {
     const Held& held = held_.front();
-    places.insert(places.end(), held.places.begin(), held.places.end());
+    if (unsaved.HasFailures(step_)) unsaved.NoteSaved(step_, held.Places());
     held_bytes_ -= held.cost();
     if (held.call.buffer) held.call.buffer->Empty();
   }
-  return places;
 }
 
 void DraftState::NoteUnsavedIn(UnsavedPuts& unsaved) const {
   const std::scoped_lock lock(mutex_);
   for (const Held& held : held_) {
-    if (!held.call.saved && held.call.valid) unsaved.NoteFailed(step_, held.places);
+    if (!held.call.saved && held.call.valid) unsaved.NoteFailed(step_, held.Places());
   }
 }
 

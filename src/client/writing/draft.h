@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "client/states/states.h"
+#include "client/writing/bundle.h"
 
 namespace sluice::client {
 
@@ -29,7 +30,7 @@ class DraftState {
 
   [[nodiscard]] Step step() const { return step_; }
   // Takes a copy of an add, if it may.
-  [[nodiscard]] Result<Next> Hold(std::vector<Source>& pieces);
+  [[nodiscard]] Result<Next> Hold(std::span<const Source> pieces);
   // For Writing::PutToDraft. With no pieces and no seal, it only saves what is held.
   [[nodiscard]] static PutCall CallOf(std::shared_ptr<DraftState> draft, std::vector<Source> pieces,
                                       bool seal);
@@ -54,12 +55,16 @@ class DraftState {
   // `outcome` is empty if the call was cut short.
   void NoteEnded(PutCall call, const std::optional<Status>& outcome);
   void Learn(std::shared_ptr<const Schema> schema);
-  // How many it has held so far, and so the next one's serial.
+  // The serial of the next add that is held.
   [[nodiscard]] std::uint64_t adds() const;
   // The oldest adds that are not saved.
   [[nodiscard]] std::vector<PutCall*> Unsaved(std::size_t most);
-  // Frees the oldest adds, as far as they are saved, and gives their places.
-  [[nodiscard]] Bytes TakeSaved();
+  // Those of the oldest, or null. Unlike `Unsaved`, it leaves a bundle open for more adds.
+  [[nodiscard]] PastPut::Contents FirstContents() const;
+  // The oldest add that it holds is a bundle. This makes each of its puts an add again.
+  void Unbundle();
+  // Frees the oldest adds, as far as they are saved, and tells `unsaved`.
+  void FreeSaved(UnsavedPuts& unsaved);
   // Of each add that is not saved, unless it was refused for good.
   void NoteUnsavedIn(UnsavedPuts& unsaved) const;
 
@@ -68,14 +73,17 @@ class DraftState {
  private:
   struct Held {
     PutCall call;
-    Bytes places;  // As UnsavedPuts encodes them.
-    Bytes bytes{};
+    Bytes places{};  // As UnsavedPuts encodes them, unless the call has a bundle.
 
     // What it takes of the buffer.
     [[nodiscard]] std::uint64_t cost() const;
+    [[nodiscard]] Bytes Places() const { return call.bundle ? call.bundle->Places() : places; }
   };
 
-  [[nodiscard]] Result<Next> TryToHold(std::vector<Source>& pieces);
+  [[nodiscard]] Result<Next> TryToHold(std::span<const Source> pieces);
+  // Empty if it is to be put.
+  [[nodiscard]] Result<std::optional<Held>> CopyOf(std::span<const Source> pieces) const;
+  [[nodiscard]] bool TryToBundle(std::span<const Source> pieces);
   void Append(Held held);
   // These three need the lock.
   [[nodiscard]] Status CheckTakesMore() const;
@@ -87,6 +95,7 @@ class DraftState {
   mutable std::mutex mutex_;
   std::shared_ptr<const Schema> schema_;
   std::deque<Held> held_;
+  std::shared_ptr<Bundle> open_;  // It is held, and the loop has not seen it yet.
   std::uint64_t serial_ = 0;
   std::uint64_t held_bytes_ = 0;
   std::uint64_t unsent_bytes_ = 0;  // Of those, since a call last began to save them.

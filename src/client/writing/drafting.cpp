@@ -66,9 +66,8 @@ Steps<void> Writing::Announce(Tries& tries, WriterPtr writer, std::shared_ptr<Dr
   call.tries = &tries;
   Turn turn(loop_, *writer, &call);
   co_await turn.reached;
-  const std::vector<PutCall*> first = draft->Unsaved(1);
-  if (first.empty() || writer->ended) co_return Status();
-  call.contents = first.front()->contents;
+  call.contents = draft->FirstContents();
+  if (!call.contents || writer->ended) co_return Status();
   const Attendance::Call attending(attendance_, writer->token, call.step);
   for (;;) {
     auto begun = Begin(tries, *writer, call, std::nullopt);
@@ -86,16 +85,25 @@ Steps<void> Writing::SaveHeld(Tries& tries, WriterState& writer, Turn& turn, Dra
     const std::vector<PutCall*> first = draft.Unsaved(1);
     if (first.empty() || first.front()->serial >= end) co_return Status();
     PutCall& add = *first.front();
+    if (add.bundle && (add.alone || add.bundle->size() == 1)) {
+      draft.FreeSaved(writer.unsaved);
+      draft.Unbundle();
+      continue;
+    }
     add.waits_since = add.refused_since = std::nullopt;
     turn.ActFor(&add);
     const Status saved = co_await Save(tries, writer, turn, add);
     turn.ActFor(nullptr);
+    if (add.bundle && !saved && !IsRetryable(saved.error().code)) {
+      add.alone = true;
+      continue;
+    }
     if (saved) add.saved = true;
     if (!saved && IsRefusalForGood(saved.error())) {
       add.valid = saved;
       draft.End(saved.error());
     }
-    writer.unsaved.NoteSaved(draft.step(), draft.TakeSaved());
+    draft.FreeSaved(writer.unsaved);
     if (!saved) co_return saved;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/writing/bundle.h"
 #include "client/writing/draft.h"
 
 namespace sluice::client {
@@ -15,13 +16,16 @@ constexpr Duration kWaitsAfter = 100ms;
 Turn::Turn(io::Loop& loop, WriterState& writer, PutCall* put)
     : loop_(loop),
       writer_(writer),
-      place_(writer.queue.insert(writer.queue.end(), {reached.Setter(), put})) {
+      place_(
+          writer.queue.insert(put != nullptr && put->ahead_of ? *put->ahead_of : writer.queue.end(),
+                              {reached.Setter(), put})) {
   if (writer.queue.size() == 1) {
     writer.highest_queued = 0;
     place_->wake(true);
   }
   if (put == nullptr) return;
-  if (!put->draft) put->serial = writer.puts_queued++;
+  if (!put->draft && !put->ahead_of) put->serial = writer.puts_queued++;
+  if (put->bundle) writer.puts_queued += put->bundle->size();
   writer.highest_queued = std::max(writer.highest_queued, put->step);
   if (put->step < writer.highest_queued) PassWhenItMay();
 }

@@ -24,6 +24,9 @@ class Turn {
   // Lets those end that a batch has saved.
   void WakeSaved() const;
 
+  // For PutCall::ahead_of.
+  [[nodiscard]] std::list<Queued>::iterator next() const { return std::next(place_); }
+
   io::Signal<bool> reached;
 
  private:
@@ -34,6 +37,13 @@ class Turn {
   WriterState& writer_;
   std::list<Queued>::iterator place_;
   std::optional<io::Lifetime> watching_;
+};
+
+// The call of a bundle of started puts. It keeps its place when it has ended, until they have
+// taken theirs.
+struct QueuedBundle {
+  PutCall call;
+  std::optional<Turn> turn{};
 };
 
 // Whether the program waits for any of the writer's calls, or has asked after one.

@@ -157,21 +157,8 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
     if (!loads_in_turn) filled = co_await FillBuffer(background_, means, *writer, call);
     if (!filled) co_return NoteFixed(*writer, call, filled);
   }
-  call.tries = &tries;
-  if (writer->queue.size() > 1) {
-    tries.WaitBehind([writer]() -> const Tries* {
-      const PutCall* const first = writer->queue.empty() ? nullptr : writer->queue.front().put;
-      return first != nullptr ? first->tries : nullptr;
-    });
-  }
-  co_await turn.reached;
-  tries.WaitBehind(nullptr);
-  if (writer->queue.size() == 1 && call.notice && !call.seal && !call.draft && !call.saved) {
-    // Puts that were started with it have yet to reach the queue.
-    io::Signal<bool> turned;
-    loop_.Post([wake = turned.Setter()] { wake(true); });
-    co_await turned;
-  }
+  auto waiting = AwaitTurn(tries, writer, turn, call);
+  co_await waiting;
   if (call.buffer && call.buffer->emptied()) co_return Status();  // An earlier retry succeeded.
   if (writer->ended && !call.saved) co_return Fail(Code::kInvalidArgument, "the writer is closed");
   if (call.draft) {
@@ -195,6 +182,25 @@ Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   if (stored && UsesPastPut(call))
     writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
   co_return NoteFixed(*writer, call, stored);
+}
+
+io::Coroutine<bool> Writing::AwaitTurn(Tries& tries, WriterPtr writer, Turn& turn, PutCall& call) {
+  call.tries = &tries;
+  if (writer->queue.size() > 1) {
+    tries.WaitBehind([writer]() -> const Tries* {
+      const PutCall* const first = writer->queue.empty() ? nullptr : writer->queue.front().put;
+      return first != nullptr ? first->tries : nullptr;
+    });
+  }
+  co_await turn.reached;
+  tries.WaitBehind(nullptr);
+  if (writer->queue.size() == 1 && call.notice && !call.seal && !call.draft && !call.saved) {
+    // Puts that were started with it have yet to reach the queue.
+    io::Signal<bool> turned;
+    loop_.Post([wake = turned.Setter()] { wake(true); });
+    co_await turned;
+  }
+  co_return true;
 }
 
 Steps<void> Writing::Save(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
@@ -243,13 +249,14 @@ Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step)
 }
 
 Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
+  if (call.bundle && call.alone) co_return Fail(Code::kCancelled, "its puts go one by one");
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
   const PutBuffer::Means means{loop_, liaison_.data(), packing_};
   Status checked = co_await SetContents(background_, means, writer, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
-  const bool is_alone = !HasCompany(turn);
+  const bool is_alone = !call.bundle && !HasCompany(turn);
   if (sources && is_alone && !call.only_repeats) {
     parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
   }
@@ -297,9 +304,10 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
       core::BytesOf(sources->layout) > liaison_.max_parcel_bytes()) {
     co_return co_await Store(tries, writer, turn, call);
   }
-  if (HasCompany(turn)) {
+  if (call.bundle || HasCompany(turn)) {
     const Status went = co_await TryBatch(tries, writer, turn, call, *grant);
     if (!went || call.saved) co_return went;
+    call.alone = call.alone || call.bundle;
     if (call.alone) co_return co_await Store(tries, writer, turn, call);
   }
 

@@ -31,6 +31,10 @@ class Writing {
   Steps<void> Put(Tries& tries, WriterPtr writer, PutCall call);
   Steps<Declaration> AwaitRoom(Tries& tries, WriterPtr writer, Step step);
 
+  // batching.cpp
+  // Unless it succeeds, the bundle's puts are to be made one by one.
+  Steps<void> PutBundle(Tries& tries, WriterPtr writer, std::shared_ptr<QueuedBundle> queued);
+
   // drafting.cpp
   // `call` is from DraftState::CallOf.
   Steps<void> PutToDraft(Tries& tries, WriterPtr writer, PutCall call);
@@ -70,6 +74,7 @@ class Writing {
   Steps<wire::Outcome> Reclaim(Tries& tries, WriterPtr writer);
 
   // writing.cpp
+  io::Coroutine<bool> AwaitTurn(Tries& tries, WriterPtr writer, Turn& turn, PutCall& call);
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel);
   // Tries for as long as it may. `call` is the one that `turn` acts for.

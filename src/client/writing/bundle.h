@@ -1,0 +1,55 @@
+// Copies of plain small puts, which stand in a writer's line as one call. See journal/bundles.md.
+//
+// A put is plain if it is one box of an ordinary array, and is stored as it is given. Like a batch,
+// a bundle is only ever good news: unless all its puts are saved, each is made anew by itself.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/states/states.h"
+
+namespace sluice::client {
+
+class Bundle {
+ public:
+  struct Put {
+    std::uint32_t array = 0;
+    std::uint64_t offset = 0;
+    std::uint64_t bytes = 0;
+    packing::Grid grid{};
+    Box box{};
+  };
+
+  // Null unless `pieces` are a sound and plain put, which is then its first.
+  [[nodiscard]] static std::shared_ptr<Bundle> Of(std::shared_ptr<const Schema> schema,
+                                                  std::span<const Source> pieces);
+  explicit Bundle(std::shared_ptr<const Schema> schema) : schema_(std::move(schema)) {}
+
+  // False if it is full, or `pieces` are no such put. Nothing has changed then, or if this throws.
+  [[nodiscard]] bool Take(std::span<const Source> pieces);
+
+  [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  [[nodiscard]] std::size_t size() const { return puts_.size(); }
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_.size(); }
+  [[nodiscard]] ByteView BytesOf(const Put& put) const {
+    return ByteView(bytes_).subspan(put.offset, put.bytes);
+  }
+  // The put's piece, which points into this.
+  [[nodiscard]] Source PieceAt(std::size_t index) const;
+  // As UnsavedPuts encodes them.
+  [[nodiscard]] Bytes Places() const;
+  // Each array's first put in the order of the arrays, then each one's second, and so on. So they
+  // form few series, and no put passes one that it may meet.
+  [[nodiscard]] std::vector<const Put*> InSeries() const;
+
+  // The call that stands for it. Its contents only give the outline of the first put.
+  [[nodiscard]] static PutCall CallOf(std::shared_ptr<const Bundle> bundle, Step step);
+
+ private:
+  std::shared_ptr<const Schema> schema_;
+  std::vector<Put> puts_;
+  Bytes bytes_;
+};
+
+}  // namespace sluice::client
