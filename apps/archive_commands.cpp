@@ -1,4 +1,4 @@
-// archive, export, import and prune.
+// archive, convert, export, import and prune.
 
 #include <charconv>
 #include <cstdlib>
@@ -12,6 +12,7 @@
 #include "archive/series/step_log.h"
 #include "base/text.h"
 #include "connection.h"
+#include "convert/convert.h"
 
 namespace sluice::cli {
 namespace {
@@ -170,6 +171,48 @@ class Archive {
   Movers movers_;
 };
 
+class Convert {
+ public:
+  void Define(CLI::App& app) {
+    app.add_option("ARCHIVE", folder_, "The archive's folder")->required()->check(NotEmpty());
+    app.add_option("--to", file_, "The netCDF file")->required()->check(NotEmpty());
+    app.add_option_function<std::string>(
+           "--per",
+           [this](const std::string& typed) {
+             choices_.per = archive::SpanCalled(typed);
+             if (!choices_.per) throw CLI::ValidationError("--per takes day, month or year");
+           },
+           "A file for each day, month or year, with the date in its name")
+        ->type_name("PERIOD");
+    CLI::Option* const follow =
+        app.add_flag("--follow", choices_.follow,
+                     "Write each file once it is complete, until the archive's stream ends");
+    AddDuration(app, "--wait", options_.patience,
+                "How long to follow a folder in which no archive is at work")
+        ->needs(follow);
+    app.add_option("--deflate", choices_.deflate, "From 0, for no compression, to 9")
+        ->capture_default_str()
+        ->transform(Number(0, 9));
+    app.add_flag("--replace", choices_.replace,
+                 "Overwrite files that were not made from this archive");
+    app.add_option("--threads", options_.threads, "Each takes about 20 MiB")
+        ->capture_default_str()
+        ->transform(Number(1, 256));
+  }
+
+  Status Run() {
+    choices_.archive = folder_;
+    choices_.to = file_;
+    return convert::Convert(choices_, options_);
+  }
+
+ private:
+  std::string folder_;
+  std::string file_;
+  convert::Choices choices_;
+  archive::Options options_{.tell = Tell};
+};
+
 class Export {
  public:
   void Define(CLI::App& app) { transfer_.Define(app, "--to"); }
@@ -230,6 +273,7 @@ class Prune {
 
 void AddArchiveCommands(const CommandGroup& group) {
   group.Add<Archive>("archive", "Follow a stream into one compressed Zarr store, or its means");
+  group.Add<Convert>("convert", "Write an archive as compressed netCDF-4 files");
   group.Add<Export>("export", "Save the unreleased steps in a folder, as Zarr, and verify them");
   group.Add<Import>("import", "Put the steps of an export into this cluster");
   group.Add<Prune>("prune", "Delete an export's rewound steps, or an archive's, and its old sums");

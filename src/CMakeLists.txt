@@ -43,4 +43,6 @@ if(NOT SLUICE_CLIENT_ONLY)
                prometheus-cpp::pull)
   sluice_layer(launch sluice_node sluice_client)
   sluice_layer(archive sluice_launch sluice_dataset deps::blosc)
+  sluice_layer(convert sluice_archive)
+  target_compile_options(sluice_convert PRIVATE -O3) # Its shuffle is vectorised.
 endif()

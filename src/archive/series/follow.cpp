@@ -7,6 +7,7 @@
 #include "archive/folder_lock.h"
 #include "archive/series/helping_part.h"
 #include "archive/series/leading_part.h"
+#include "archive/series/onlooker.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/set_aside.h"
 #include "archive/series/store.h"
@@ -38,8 +39,6 @@ Status CreateLastingFolder(const fs::path& folder) {
       .and_then([&] { return launch::CreateFolders(folder); })
       .and_then([&] { return SyncFolder(folder / ".."); });
 }
-
-fs::path LockFileOf(const fs::path& folder) { return OwnFolder(folder) / "lock"; }
 
 // A prune has no cluster in which to see the lease, and locks may not span hosts.
 constexpr Timeout kTouchPeriod = 500ms;

@@ -1,9 +1,11 @@
 #include "archive/series/leading_part.h"
 
 #include "archive/fence.h"
+#include "archive/files.h"
 #include "archive/series/feed.h"
 #include "archive/series/helping_part.h"
 #include "archive/series/joining.h"
+#include "archive/series/onlooker.h"
 #include "archive/series/set_aside.h"
 #include "archive/series/store.h"
 #include "archive/series/tenure.h"
@@ -50,6 +52,7 @@ class LeadingPart {
     }
     const Fence fence([this] { return orders_.CheckLead(); }, orders_.Bin());
     status = feed_.Join(store_.catalog(), *view)
+                 .and_then([&] { return Remove(EndFileOf(folder_)); })
                  .and_then([&] { return store_.Open(); })
                  .and_then([&] { return Settle(*view); })
                  .map([](const Ruling&) {});
@@ -133,6 +136,7 @@ class LeadingPart {
       has_ended_ = true;
       return store_.Finish()
           .and_then([&] { return ended.verdict; })
+          .and_then([&] { return SaveText(EndFileOf(folder_), ""); })
           .and_then([&] {
             Status matched = CheckFiltersMatched(view);
             is_spent_ = !matched;

@@ -198,7 +198,9 @@ Status Publisher::Write(const Variable& variable) const {
   return OverwriteAlike(folder / variable.node.file, variable.description);
 }
 
-Status Publisher::DescribeExactly(const std::vector<Variable>& variables) {
+dataset::Shown Publisher::Describe() const { return ShownOf(Variables()); }
+
+dataset::Shown Publisher::ShownOf(const std::vector<Variable>& variables) const {
   const Recipe& recipe = catalog_.recipe;
   dataset::Shown shown{recipe.stream,
                        !recipe.Reduces() && recipe.every == 1 && recipe.arrays.empty(),
@@ -209,6 +211,11 @@ Status Publisher::DescribeExactly(const std::vector<Variable>& variables) {
   for (const Variable& each : variables) {
     if (each.name != kStepAxis) shown.variables.push_back(each.shown);
   }
+  return shown;
+}
+
+Status Publisher::DescribeExactly(const std::vector<Variable>& variables) {
+  dataset::Shown shown = ShownOf(variables);
   if (shown == shown_) return {};
   shown_.reset();
   const fs::path folder = dataset::Shown::FolderIn(archive_);

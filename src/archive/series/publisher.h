@@ -23,6 +23,8 @@ class Publisher {
   [[nodiscard]] Status ShowAfresh();
   // Until then a loss of power may leave a variable's own description behind the consolidated one.
   [[nodiscard]] Status Sync() const;
+  // It writes nothing.
+  [[nodiscard]] dataset::Shown Describe() const;
 
  private:
   struct Variable;
@@ -34,6 +36,7 @@ class Publisher {
   [[nodiscard]] Status WriteEmptyChunks(std::uint32_t number, std::size_t statistic) const;
   [[nodiscard]] Status Write(const Variable& variable) const;
   [[nodiscard]] Status WriteNumbers(const Variable& variable, std::uint64_t first_row) const;
+  [[nodiscard]] dataset::Shown ShownOf(const std::vector<Variable>& variables) const;
   [[nodiscard]] Status DescribeExactly(const std::vector<Variable>& variables);
   [[nodiscard]] Status Consolidate(const std::vector<Variable>& variables) const;
 

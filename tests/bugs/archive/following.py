@@ -118,6 +118,7 @@ class DatedModel(Model):
     """It also has a true time, a text, a grid, and a fixed number that each attempt changes."""
 
     GRID = np.arange(6.0).reshape(2, 3)
+    hours = 1  # Of a step.
     gave_grid: sluice.Writer | None = None
 
     def send(self, step: int, arrays: list[sluice.Array], fields: Fields) -> None:
@@ -127,7 +128,10 @@ class DatedModel(Model):
             sluice.Array("grid", "float64", self.GRID.shape, dims=("y", "x"), fixed=True),
             sluice.Array("leg", "int32", fixed=True),
         )
-        more = {"clock": np.array(float(step)), "label": np.array(f"{step} of {self.attempt}")}
+        more = {
+            "clock": np.array(float(self.hours * step)),
+            "label": np.array(f"{step} of {self.attempt}"),
+        }
         if self.gave_grid is not self.writer:
             more |= {"grid": self.GRID, "leg": np.array(self.attempt, np.int32)}
             self.gave_grid = self.writer

@@ -8,6 +8,7 @@ import random
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray
 from following import Archiver, DatedModel, opened, reducing
@@ -15,6 +16,7 @@ from following import Archiver, DatedModel, opened, reducing
 from lab import Lab, LocalCluster, wait_until
 from lab.archives import archive
 from lab.models import put
+from lab.netcdf_files import convert, loaded
 
 Action = Callable[[], None]
 
@@ -28,6 +30,7 @@ class Chain:
         self.lab, self.draw = lab, random.Random(seed)
         self.cluster: LocalCluster = lab.up("--nodes", 3, name="job-0")
         self.model = DatedModel(self.cluster, consumers={"archive": 1, "means": 1})
+        self.model.hours = 24 // PERIOD
         self.archivers: list[Archiver] = []
         self.exports: list[str] = []
         self.released: set[int] = set()  # By `time`, which names a step and its attempt.
@@ -60,8 +63,22 @@ class Chain:
         self.model.check()
         self.model.check_more(opened())
         xarray.testing.assert_equal(xarray.open_dataset("out", engine="sluice"), opened())
+        self.check_files("out")
         self.released |= {step + 1000 * attempt for step, attempt in self.model.history.items()}
         self.saved_to = self.end()
+
+    def check_files(self, folder: str) -> None:
+        """They are those of earlier runs, wherever the rows are still the same."""
+        convert("--per", "day", folder=folder, to=f"{folder}.nc").must()
+        files = [loaded(path) for path in sorted(Path().glob(f"{folder}_*.nc"))]
+        store = opened(folder)
+        for name in "step", "clock", "small":
+            np.testing.assert_array_equal(
+                np.concatenate([each[name] for each in files]), store[name]
+            )
+        for each in files:
+            assert len(set(each.clock.dt.day.values)) == 1
+            self.model.check_more(each)
 
     def restart(self, latest: int | None = None) -> None:
         checkpoint = max(0, (self.end() if latest is None else latest) - self.draw.randrange(6))
@@ -157,6 +174,7 @@ def test_chain_of_jobs_keeps_every_released_step(lab: Lab, seed: int) -> None:
     chain.model.check_periods(chain.model.periods(PERIOD), "means")
     chain.model.check_more(opened("means"))
     xarray.testing.assert_equal(xarray.open_dataset("means", engine="sluice"), opened("means"))
+    chain.check_files("means")
     stores = [Path("out"), *Path("out/.sluice/rewound").glob("[0-9]*")]
     assert chain.released <= {int(time) for store in stores for time in opened(store).time.values}
 

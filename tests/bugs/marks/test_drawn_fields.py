@@ -1,4 +1,4 @@
-"""A field means the same in its live step, its export, its import and its archives.
+"""A field means the same in its live step, its export, its import, its archives and their files.
 
 `SLUICE_SEEDS=100` tries that many seeds.
 """
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 import sluice
 from lab import BUILD, Cluster, Lab, expect, run
+from lab.netcdf_files import convert, loaded
 
 STEPS, PERIOD = 4, 2
 ABSENT = np.full(LENGTH, np.nan)
@@ -111,6 +112,8 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
         found += faults(
             f"the engine on {store}", xarray.open_dataset(store, engine="sluice"), meanings
         )
+        convert(folder=store, to=f"{store}.nc").must()
+        found += faults(f"{store}.nc", loaded(f"{store}.nc"), meanings)
     # In the cluster, only a mark can show that an integer is missing.
     can_miss = [each for each in fields if each.array.dtype.kind in "fc" and not each.array.fixed]
     live = xarray.open_dataset("s", engine="sluice", cluster=cluster.file)

@@ -1,0 +1,47 @@
+// What a step's arrays say about when it is.
+#pragma once
+
+#include "archive/time/calendar.h"
+
+namespace sluice::archive {
+
+using Arrays = std::span<const ArraySpec>;
+
+// Empty if it has no such attribute. "units" are also those that it declares.
+[[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
+
+// Those of bounds are their owner's, unless they have their own.
+[[nodiscard]] std::string TimeUnitsOf(const ArraySpec& array, Arrays all);
+[[nodiscard]] Result<TimeScale> TimeScaleOf(const ArraySpec& array, Arrays all);
+
+// With the array's sign and scaling. None if it is missing.
+[[nodiscard]] std::optional<long double> NumberIn(const ArraySpec& array, ByteView element);
+
+// The time that a step stands for. Without bounds, both ends are the same.
+struct Interval {
+  Moment start = 0;
+  Moment end = 0;
+  // This decides its period, since many models stamp a mean with its end.
+  [[nodiscard]] Moment middle() const { return start + (end - start) / 2; }
+};
+
+// It points into the arrays.
+struct Clock {
+  const ArraySpec* time = nullptr;    // One number, since some date.
+  const ArraySpec* bounds = nullptr;  // Two, if there are any.
+
+  // Of several times it takes the one that is called `preferred`, or else the likeliest.
+  [[nodiscard]] static std::optional<Clock> Among(Arrays all, std::string_view preferred);
+
+  // The array that an interval is read from.
+  [[nodiscard]] const ArraySpec& dial() const { return bounds != nullptr ? *bounds : *time; }
+  // `values` and `scale` are those of dial(). None if one is missing.
+  [[nodiscard]] std::optional<Interval> Read(ByteView values, const TimeScale& scale) const;
+};
+
+// Gives the times in another scale. They are of the type `stored`, and what is among the `marks`
+// stays. Fails with kConflict if one would be over a millisecond off, or would become a mark.
+[[nodiscard]] Status Rescale(const ArraySpec& array, const TimeScale& from, const TimeScale& to,
+                             DType stored, const std::vector<Bytes>& marks, ByteSpan times);
+
+}  // namespace sluice::archive

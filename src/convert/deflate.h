@@ -1,0 +1,13 @@
+// A chunk as HDF5's shuffle and deflate filters would leave it.
+#pragma once
+
+#include "convert/libraries.h"
+
+namespace sluice::convert {
+
+// `scratch` must be four times as large as the values, and 1 MiB more. The result lies there,
+// but level 0 gives the values themselves.
+[[nodiscard]] ByteView Deflate(const Libraries& libraries, ByteView values, std::size_t element,
+                               int level, ByteSpan scratch);
+
+}  // namespace sluice::convert

@@ -1,0 +1,197 @@
+#include "convert/outputs.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <regex>
+#include <sstream>
+
+#include "archive/files.h"
+#include "archive/series/catalog.h"
+#include "base/codec.h"
+#include "base/text.h"
+#include "convert/netcdf_file.h"
+#include "convert/writer.h"
+#include "io/descriptor.h"
+#include "launch/data_folder.h"
+#include "wire/settings_file.h"
+
+namespace sluice::convert {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kStampAttribute = "sluice_source";
+constexpr Duration kBetweenReports = 5s;
+
+std::uint64_t HashOfRows(const dataset::ArchivedRows& archive,
+                         std::span<const std::uint64_t> rows) {
+  std::uint64_t hash = 0;
+  for (const std::uint64_t row : rows)
+    hash = HashOf(hash, archive.rows[row].step, archive.rows[row].fingerprint);
+  return hash;
+}
+
+bool Exists(const fs::path& path) {
+  std::error_code unknown;
+  return fs::exists(fs::symlink_status(path, unknown));
+}
+
+Status RenameLastingly(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return Fail(wire::FileError("rename", from, errno));
+  return archive::SyncFolder(to.parent_path());
+}
+
+}  // namespace
+
+fs::path Outputs::PathOf(const std::string& label) const {
+  const fs::path& to = choices_.to;
+  if (label.empty()) return to;
+  return to.parent_path() /
+         fmt::format("{}_{}{}", to.stem().native(), label, to.extension().native());
+}
+
+std::vector<std::string> Outputs::Labels() const {
+  const std::regex form(choices_.per ? fmt::format(R"({}|-?\d+(-\d+){{{}}})", kUndated,
+                                                   2 - static_cast<int>(*choices_.per))
+                                     : kUndated);
+  const std::string start = choices_.to.stem().native() + "_";
+  std::vector<std::string> labels;
+  if (!choices_.per && Exists(choices_.to)) labels.emplace_back();
+  for (const fs::path& path : launch::EntriesStartingWith(choices_.to.parent_path(), start)) {
+    std::string label = path.filename().native().substr(start.size());
+    label.resize(label.size() - std::min(label.size(), choices_.to.extension().native().size()));
+    if (std::regex_match(label, form) && PathOf(label) == path) labels.push_back(std::move(label));
+  }
+  return labels;
+}
+
+// Tools copy the attribute into what they make of a file, but those have other names.
+std::uint64_t Outputs::OwnerOf(const std::string& label) const {
+  return HashOf(archive_id_, dataset::ChecksumOfText(PathOf(label).filename().native()));
+}
+
+Outputs::Stamp Outputs::StampOf(const std::string& label) const {
+  Stamp stamp;
+  std::istringstream(NetcdfFile(libraries_, PathOf(label)).ReadText(kStampAttribute)) >> std::hex >>
+      stamp.owner >> stamp.rows >> stamp.rows_hash >> stamp.form;
+  return stamp;
+}
+
+Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archive, bool is_last) {
+  const Result<archive::Catalog> catalog = archive::Catalog::Read(archive->folder);
+  if (!catalog) return Fail(catalog.error());
+  archive_id_ = catalog->id != 0 ? catalog->id : catalog->mark;
+  std::optional<Source> source;
+  std::map<std::string, Rows> files;
+  Status status;
+  if (!archive->rows.empty()) {
+    status = Source::Of(archive)
+                 .and_then([&](Source opened) {
+                   return source.emplace(std::move(opened)).Split(choices_.per);
+                 })
+                 .map([&](std::map<std::string, Rows> split) { files = std::move(split); });
+  }
+  const auto is_due = [&](const std::string& label) {
+    const auto file = files.find(label);
+    if (file == files.end() || is_last) return file != files.end();
+    return choices_.per && label != kUndated && std::ranges::any_of(files, [&](const auto& other) {
+             return other.first != kUndated && other.second.back() > file->second.back();
+           });
+  };
+  std::erase_if(done_, [&](const auto& done) { return !is_due(done.first); });
+  for (const std::string& label : Labels()) {
+    if (status && !is_due(label))
+      status = SetAsideIfUntrue(*archive, label, files.contains(label) ? files.at(label) : Rows());
+  }
+  for (const auto& [label, rows] : files) {
+    if (status && is_due(label)) status = Refresh(source.value(), label, rows);
+  }
+  return status;
+}
+
+Status Outputs::SetAsideIfUntrue(const dataset::ArchivedRows& archive, const std::string& label,
+                                 const Rows& rows) {
+  const Stamp has = StampOf(label);
+  if (has.owner != OwnerOf(label) ||
+      (has.rows <= rows.size() &&
+       has.rows_hash == HashOfRows(archive, std::span(rows).first(has.rows)))) {
+    return {};
+  }
+  const fs::path aside = PathOf(label).native() + ".rewound";
+  return RenameLastingly(PathOf(label), aside).map([&] {
+    options_.tell(fmt::format("The archive has taken back rows of {}, which is now {}",
+                              Quoted(PathOf(label).native()), Quoted(aside.filename().native())));
+  });
+}
+
+Status Outputs::Refresh(const Source& source, const std::string& label, const Rows& rows) {
+  const std::uint64_t rows_hash = HashOfRows(*source.archive(), rows);
+  if (done_.contains(label) && done_[label] == rows_hash) return {};
+  const fs::path path = PathOf(label);
+  return dataset::Dataset::Of(source.archive(), rows.front(), rows.back())
+      .and_then([&](const dataset::Dataset& part) -> Status {
+        const Stamp wanted{OwnerOf(label), rows.size(), rows_hash,
+                           HashOf(ChecksumOf(Encode(part.variables())),
+                                  ChecksumOf(Encode(part.attributes())), choices_.deflate)};
+        const Stamp has = Exists(path) ? StampOf(label) : Stamp{wanted.owner};
+        if (has == wanted) {
+          options_.tell(fmt::format("{} is up to date", Quoted(path.native())));
+          return {};
+        }
+        if (has.owner == wanted.owner || choices_.replace)
+          return Write(source, part, label, rows, wanted);
+        return Fail(
+            Code::kDenied,
+            "{} exists, and was not made from this archive: give --replace, or another --to",
+            Quoted(path.native()));
+      })
+      .map([&] { done_[label] = rows_hash; });
+}
+
+// Each run has a draft of its own, and removes the others. So of two that run at once one may fail,
+// but no file is ever a mixture.
+Status Outputs::Write(const Source& source, const dataset::Dataset& part, const std::string& label,
+                      const Rows& rows, const Stamp& stamp) {
+  const fs::path path = PathOf(label);
+  const std::string drafts = archive::DraftOf(path).filename().native() + ".";
+  for (const fs::path& old : launch::EntriesStartingWith(path.parent_path(), drafts))
+    ::unlink(old.c_str());
+  const fs::path draft = path.parent_path() / fmt::format("{}{:016x}", drafts, launch::RandomId());
+  const io::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file) return Fail(wire::FileError("create", path, errno));
+  Instant reported = std::chrono::steady_clock::now();
+  const auto progress = [&](double share) {
+    // The disk then works beside the threads, and not after them.
+    ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    if (std::chrono::steady_clock::now() - reported < kBetweenReports) return;
+    reported = std::chrono::steady_clock::now();
+    options_.tell(fmt::format("Writing {}: {:.0f}%", Quoted(path.native()), 100 * share));
+  };
+  const Status status =
+      Layout::Of(source, part, rows, label != kUndated)
+          .and_then([&](Layout layout) {
+            std::erase_if(layout.attributes,
+                          [](const Attribute& each) { return each.name == kStampAttribute; });
+            layout.attributes.push_back(Attribute::Of(
+                kStampAttribute, fmt::format("{:x} {:x} {:x} {:x}", stamp.owner, stamp.rows,
+                                             stamp.rows_hash, stamp.form)));
+            return WriteFile(libraries_, {source, part, rows, layout, choices_.deflate, progress},
+                             draft, crew_);
+          })
+          .and_then([&]() -> Status {
+            if (::fdatasync(file.get()) != 0) return Fail(wire::FileError("write", path, errno));
+            return RenameLastingly(draft, path);
+          });
+  if (!status) {
+    const bool was_removed = ::unlink(draft.c_str()) != 0 && errno == ENOENT;
+    if (!was_removed || status.error().code != Code::kSystem) return status;
+    return Fail(Code::kUnavailable, "another sluice convert is writing {}", Quoted(path.native()));
+  }
+  options_.tell(fmt::format("Wrote {}: {} row{}{}, {}", Quoted(path.native()), rows.size(),
+                            rows.size() == 1 ? "" : "s", label == kUndated ? " without a time" : "",
+                            FormatSize(::lseek(file.get(), 0, SEEK_END))));
+  return {};
+}
+
+}  // namespace sluice::convert

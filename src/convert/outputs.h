@@ -1,0 +1,52 @@
+// The files of one conversion: their names, which of them are up to date, and how one is replaced.
+#pragma once
+
+#include <map>
+
+#include "convert/convert.h"
+#include "convert/libraries.h"
+#include "convert/source.h"
+
+namespace sluice::convert {
+
+class Outputs {
+ public:
+  Outputs(const Libraries& libraries, const Choices& choices, const archive::Options& options)
+      : libraries_(libraries), choices_(choices), options_(options), crew_(options) {}
+
+  // Makes the files agree with the archive. Unless `is_last`, it leaves the one that is still to
+  // gain rows for later. A file with rows that the archive no longer has loses its name.
+  [[nodiscard]] Status Update(const std::shared_ptr<const dataset::ArchivedRows>& archive,
+                              bool is_last);
+
+ private:
+  // It is a global attribute of each file.
+  struct Stamp {
+    std::uint64_t owner = 0;  // Of the archive, and the file's name.
+    std::uint64_t rows = 0;
+    std::uint64_t rows_hash = 0;
+    std::uint64_t form = 0;
+    bool operator==(const Stamp&) const = default;
+  };
+
+  [[nodiscard]] std::filesystem::path PathOf(const std::string& label) const;
+  // Of the files that exist.
+  [[nodiscard]] std::vector<std::string> Labels() const;
+  [[nodiscard]] std::uint64_t OwnerOf(const std::string& label) const;
+  [[nodiscard]] Stamp StampOf(const std::string& label) const;
+  [[nodiscard]] Status Refresh(const Source& source, const std::string& label, const Rows& rows);
+  [[nodiscard]] Status Write(const Source& source, const dataset::Dataset& part,
+                             const std::string& label, const Rows& rows, const Stamp& stamp);
+  [[nodiscard]] Status SetAsideIfUntrue(const dataset::ArchivedRows& archive,
+                                        const std::string& label, const Rows& rows);
+
+  const Libraries& libraries_;
+  const Choices& choices_;
+  const archive::Options& options_;
+  archive::Crew crew_;
+  std::uint64_t archive_id_ = 0;
+  // The hashes of the rows that this run has seen to. The user may have moved those files since.
+  std::map<std::string, std::uint64_t> done_;
+};
+
+}  // namespace sluice::convert

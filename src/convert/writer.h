@@ -1,0 +1,27 @@
+// Writes one file. Many threads read and compress its chunks, and take turns only to store them.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "archive/crew.h"
+#include "convert/layout.h"
+#include "convert/libraries.h"
+
+namespace sluice::convert {
+
+struct FileJob {
+  const Source& source;
+  const dataset::Dataset& part;  // As for Layout::Of.
+  const Rows& rows;
+  const Layout& layout;
+  int deflate = 0;
+  // Gets the share of the chunks that are written, from any thread but from one at a time.
+  std::function<void(double)> progress{};
+};
+
+// It does not sync the file.
+[[nodiscard]] Status WriteFile(const Libraries& libraries, const FileJob& job,
+                               const std::filesystem::path& path, archive::Crew& crew);
+
+}  // namespace sluice::convert
