@@ -50,8 +50,10 @@ class Launch {
     const std::string name = name_.empty() ? DrawRunName() : name_;
     const std::string inherited = client::RunNameInEnvironment();
     const bool replaces = !inherited.empty() && inherited != name;
-    Say(fmt::format("sluice: this run is {}{}", Quoted(name),
-                    replaces ? ", not the inherited " + Quoted(inherited) : ""));
+    if (!netcdf_.OnlyReads()) {
+      Say(fmt::format("sluice: this run is {}{}", Quoted(name),
+                      replaces ? ", not the inherited " + Quoted(inherited) : ""));
+    }
     for (const char* const variable : client::kRunVariables) ::setenv(variable, name.c_str(), 1);
 
     if (netcdf_.IsAsked()) throw CLI::RuntimeError(netcdf_.Run(name, command_));

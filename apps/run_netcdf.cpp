@@ -10,6 +10,7 @@
 
 #include "connection.h"
 #include "launch/process.h"
+#include "netcdf_tools.h"
 #include "run_process.h"
 #include "run_report.h"
 
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kArchiveGroup = "archive";
+constexpr const char* kNoPattern = "--";  // The option takes whatever word follows it.
 constexpr auto kLookEvery = 100ms;
 
 Result<ConsumerGroup> ParseGroup(const std::string& typed) {
@@ -52,20 +54,37 @@ std::string WithLinksResolved(const std::string& pattern, const fs::path& folder
   return escaped + pattern.substr(slash);
 }
 
-Result<std::string> Preloads() {
-  const fs::path prefix = launch::ThisProgram().parent_path().parent_path();
-  for (const char* const folder : {SLUICE_LIBDIR, "lib"}) {
-    const fs::path layer = prefix / folder / "libsluice_netcdf.so";
-    if (std::error_code error; !fs::exists(layer, error)) continue;
-    if (layer.native().find_first_of(" :") != std::string::npos) {
-      return Fail(Code::kSystem, "{} cannot be preloaded, since its path has a space or a colon",
-                  Quoted(layer.native()));
-    }
-    const char* const others = std::getenv("LD_PRELOAD");  // NOLINT(concurrency-mt-unsafe)
-    return others != nullptr ? fmt::format("{}:{}", others, layer.native()) : layer.native();
+// Where nothing is written, an archive's folder needs no prefix.
+Result<Child> StartWithLayer(const LayerSession& session, const netcdf::Settings& settings,
+                             std::vector<std::string> command, std::optional<Client> client) {
+  const auto connect = [&]() -> Result<Client> {
+    if (client) return *client;
+    return Client::Connect({settings.cluster_file, settings.patience}).map([&](Client made) {
+      return client.emplace(std::move(made));
+    });
+  };
+  for (std::size_t place = 1; place < command.size(); ++place) {
+    if (!settings.rules.empty() && !command[place].starts_with(netcdf::kViewPrefix)) continue;
+    const std::optional<dataset::Sources> sources = netcdf::SourcesNamed(command[place]);
+    if (!sources) continue;
+    Result<std::string> file = session.Show(*sources, connect, place);
+    if (!file) return Fail(file.error());
+    command[place] = std::move(*file);
   }
-  return Fail(Code::kSystem,
-              "this Sluice was built without netCDF's headers, so it lacks the layer");
+  HoldSignals();
+  return Child(std::move(command), [variables = session.Variables()] {
+    for (const auto& [name, value] : variables) ::setenv(name.c_str(), value.c_str(), 1);
+  });
+}
+
+int AwaitCommand(Child& command, const std::function<void()>& meanwhile) {
+  for (;;) {
+    const std::optional<int> exit_code = command.ExitCode();
+    meanwhile();
+    if (exit_code) return *exit_code;
+    const std::optional<Signalled> signal = AwaitSignal(kLookEvery);
+    if (signal && !signal->is_from_terminal) command.Signal(signal->number);
+  }
 }
 
 // Runs an archive for each stream that the command begins, and ends the streams after it.
@@ -80,10 +99,9 @@ class Attendant {
         archive_options_(std::move(archive_options)) {}
 
   [[nodiscard]] int Attend(Child& command) {
-    for (;;) {
-      const std::optional<int> exit_code = command.ExitCode();
+    return AwaitCommand(command, [&] {
       LookForStreams();
-      if (exit_code) return *exit_code;
+      if (command.ExitCode()) return;
       for (auto& [name, stream] : streams_) {
         if (stream.archive && stream.archive->ExitCode()) {
           Say(fmt::format(
@@ -93,9 +111,7 @@ class Attendant {
           stream.archive.reset();
         }
       }
-      const std::optional<Signalled> signal = AwaitSignal(kLookEvery);
-      if (signal && !signal->is_from_terminal) command.Signal(signal->number);
-    }
+    });
   }
 
   // After a failure the streams stay open for a restart. Gives whether all is saved.
@@ -219,8 +235,10 @@ class Attendant {
 }  // namespace
 
 void NetcdfLaunch::Define(CLI::App& app) {
-  app.add_option("--netcdf", patterns_,
-                 "Send the netCDF files that match to Sluice, as in '*_his.nc'. It may be repeated")
+  app.add_option(
+         "--netcdf", patterns_,
+         "Send the netCDF files that match to Sluice, as in '*_his.nc'. It may be repeated. "
+         "With just -- after it, programs only read: stubs, archives and sluice:STREAM")
       ->type_name("PATTERN")
       ->allow_extra_args(false)
       ->check(NotEmpty());
@@ -257,25 +275,45 @@ bool NetcdfLaunch::IsAsked() const {
   return false;
 }
 
+bool NetcdfLaunch::OnlyReads() const {
+  return rules_file_.empty() && patterns_ == std::vector<std::string>{kNoPattern};
+}
+
 Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const {
   netcdf::Settings settings{.launch = DrawRunName(),
                             .run = run,
                             .folder = fs::current_path(),
-                            .cluster_file = fs::absolute(FindClusterFile(cluster_file_)),
                             .patience = patience_,
-                            .keeps_files = keeps_files_};
+                            .keeps_files = keeps_files_,
+                            .archives = archive_.empty() ? "" : fs::absolute(archive_)};
   if (!rules_file_.empty()) {
     auto rules = netcdf::ReadRules(rules_file_);
     if (!rules) return Fail(rules.error());
     settings.rules = std::move(*rules);
   }
   for (const std::string& pattern : patterns_) {
-    if (std::ranges::count(settings.rules, pattern, &netcdf::Rule::pattern) == 0) {
+    if (pattern != kNoPattern && pattern.starts_with("--")) {
+      return Fail(Code::kInvalidArgument,
+                  "--netcdf needs a pattern. To read only, give it last: --netcdf -- COMMAND");
+    }
+    if (pattern != kNoPattern &&
+        std::ranges::count(settings.rules, pattern, &netcdf::Rule::pattern) == 0) {
       settings.rules.push_back({pattern});
     }
   }
   for (netcdf::Rule& rule : settings.rules)
     rule.pattern = WithLinksResolved(rule.pattern, settings.folder);
+  if (settings.rules.empty()) {
+    if (!archive_.empty() || !consumers_.empty() || keeps_files_ || !rules_file_.empty())
+      return Fail(Code::kInvalidArgument, "give --netcdf a pattern for the files that are written");
+    if (dependents_.back()->empty()) settings.patience = kDefaultTimeout;
+  }
+  // An archive can be read after the job, whose cluster has gone.
+  const char* const inherited = std::getenv("SLUICE_CLUSTER");  // NOLINT(concurrency-mt-unsafe)
+  if (std::error_code error; !settings.rules.empty() || !cluster_file_.empty() ||
+                             (inherited != nullptr && fs::exists(inherited, error))) {
+    settings.cluster_file = fs::absolute(FindClusterFile(cluster_file_));
+  }
   std::vector<std::string> groups = consumers_;
   if (!archive_.empty()) groups.emplace_back(kArchiveGroup);
   for (const std::string& typed : groups) {
@@ -293,36 +331,31 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
 int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& command) const {
   const Result<netcdf::Settings> settings = SettingsFor(run);
   if (!settings) RequireUsage(Fail(settings.error()));
-  const Result<std::string> preloads = Preloads();
-  if (!preloads) return Report(Fail(preloads.error()));
+  const auto session = LayerSession::Begin(*settings);
+  if (!session) return Report(Fail(session.error()));
+  if (settings->rules.empty()) {
+    Result<Child> reader = StartWithLayer(**session, *settings, command, std::nullopt);
+    return reader ? AwaitCommand(*reader, [] {}) : Report(Fail(reader.error()));
+  }
   const Result<Client> client =
       Client::Connect({settings->cluster_file, std::min(patience_, kDefaultTimeout)});
   if (!client) return Report(Fail(client.error()));
-  const fs::path archives = archive_.empty() ? fs::path() : fs::absolute(archive_);
+  const fs::path archives = settings->archives;
   if (std::error_code error;
       !archives.empty() && !fs::create_directories(archives, error) && error) {
     return Report(Fail(Code::kSystem, "cannot create {}: {}", Quoted(archive_), error.message()));
   }
-  const netcdf::LaunchFolder folder(fs::path(settings->folder) / netcdf::kOwnFolder /
-                                    ("launch-" + settings->launch));
-  if (const Status written = folder.Write(*settings); !written) return Report(written);
+  const netcdf::LaunchFolder& folder = (*session)->folder();
   const fs::file_time_type began = fs::last_write_time(folder.path());
 
-  HoldSignals();
-  Child child(command, [&] {
-    for (const char* const variable : netcdf::kLaunchVariables)
-      ::setenv(variable, folder.path().c_str(), 1);
-    ::setenv("LD_PRELOAD", preloads->c_str(), 1);
-  });
+  Result<Child> child = StartWithLayer(**session, *settings, command, *client);
+  if (!child) return Report(Fail(child.error()));
   Attendant attendant(*client, *settings, folder, archives,
                       CLI::detail::split_up(archive_options_));
-  const int exit_code = attendant.Attend(child);
+  const int exit_code = attendant.Attend(*child);
   const LaunchReport report = ReportOn(folder, *settings, began, exit_code == kDone);
   const bool is_saved = attendant.Finish(exit_code == kDone && !report.cut_short);
   for (const std::string& line : report.lines) Say("sluice: " + line);
-  std::error_code ignored;
-  fs::remove_all(folder.path(), ignored);
-  fs::remove(folder.path().parent_path(), ignored);  // If it is empty.
   return exit_code != kDone || (is_saved && !report.has_failed) ? exit_code : kFailed;
 }
 

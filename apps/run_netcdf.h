@@ -12,6 +12,7 @@ class NetcdfLaunch {
   void Define(CLI::App& app);
   // Ends the command as wrong usage if it has only the options that go with that.
   [[nodiscard]] bool IsAsked() const;
+  [[nodiscard]] bool OnlyReads() const;
   // Gives the exit code.
   [[nodiscard]] int Run(const std::string& run, const std::vector<std::string>& command) const;
 

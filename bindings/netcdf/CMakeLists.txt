@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS settings/*)
 add_library(sluice_netcdf_settings STATIC ${sources})
 sluice_unity(sluice_netcdf_settings)
 target_include_directories(sluice_netcdf_settings PUBLIC .)
-target_link_libraries(sluice_netcdf_settings PUBLIC sluice_client)
+target_link_libraries(sluice_netcdf_settings PUBLIC sluice_dataset)
 
 # The layer needs netCDF's headers, but finds the library in the program that it is loaded into.
 find_path(SLUICE_NETCDF_INCLUDE_DIR netcdf_dispatch.h)

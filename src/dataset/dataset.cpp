@@ -259,6 +259,12 @@ std::uint64_t Dataset::rows() const { return parts_->outline.rows.size(); }
 const std::vector<Attribute>& Dataset::attributes() const { return parts_->outline.attributes; }
 const std::vector<ArraySpec>& Dataset::variables() const { return parts_->outline.variables; }
 
+const ArraySpec* Dataset::VariableOf(std::string_view array) const {
+  const std::vector<Origin>& origins = parts_->outline.origins;
+  const auto origin = std::ranges::find(origins, array, &Origin::array);
+  return origin != origins.end() ? &variables()[origin - origins.begin()] : nullptr;
+}
+
 Status Dataset::Read(const Target& piece) const {
   const auto variable = std::ranges::find(variables(), piece.array, &ArraySpec::name);
   if (variable == variables().end())

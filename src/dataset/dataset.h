@@ -46,6 +46,8 @@ class Dataset {
   // The record axis is the first of each that is not `fixed`, and all axes have names. `fill` marks
   // what is missing, if anything can. The first variable has the steps' numbers.
   [[nodiscard]] const std::vector<ArraySpec>& variables() const;
+  // The first that has this array's values, since its own name may differ. Null if none has.
+  [[nodiscard]] const ArraySpec* VariableOf(std::string_view array) const;
 
   // As OpenStep::Get, for a piece of a variable's own type, with no index list. A row whose step
   // has gone or been rewound is an error. So is one that lacks the array, if that has no `fill`.

@@ -10,7 +10,10 @@ namespace sluice::dataset {
 
 Result<Listing> List(const Sources& sources, const Client& client, const LiveRows& live,
                      Timeout timeout) {
-  Result<wire::StreamImage> image = client::ArchiveCalls(client).Read({sources.stream}, timeout);
+  // A worker opens one step after another, of a backlog that may be deep.
+  const bool is_one = sources.first_step == sources.last_step && sources.archive.empty();
+  Result<wire::StreamImage> image = client::ArchiveCalls(client).Read(
+      {sources.stream, is_one ? std::optional(sources.first_step) : std::nullopt}, timeout);
   if (!image) return Fail(image.error());
   Listing listing{std::move(*image)};
   std::vector<std::optional<OpenStep>> opened(listing.image.steps.size());

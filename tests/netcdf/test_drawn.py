@@ -4,11 +4,13 @@ import json
 import os
 import subprocess
 import sys
+from collections.abc import Container
 from pathlib import Path
 
+import netCDF4
 import pytest
 from harness import run
-from launching import HERE, LATER, PYTHONS, assert_same, steps_of, stream_of
+from launching import HERE, LATER, PYTHONS, assert_same, launch, steps_of, stream_of
 
 import sluice
 
@@ -33,7 +35,7 @@ def test_drawn(client: sluice.Client, python: Path, keeps_files: bool) -> None:
     got = [json.loads(line) for line in ended.stdout.splitlines()]
     assert len(got) == len(wanted), ended.stderr
 
-    compared = 0
+    compared = []
     for (seed, is_wild, was_refused, log), (*_, real_log) in zip(got, wanted, strict=True):
         print("seed", seed)
         said = [line for line in ended.stderr.splitlines() if f"/{seed}.nc'" in line]
@@ -46,5 +48,43 @@ def test_drawn(client: sluice.Client, python: Path, keeps_files: bool) -> None:
             assert_same(steps_of(client, stream_of(f"{seed}.nc")), f"real/{seed}.nc")
             if keeps_files:
                 assert_same(steps_of(client, stream_of(f"{seed}.nc")), f"{seed}.nc")
-            compared += 1
-    assert compared > len(got) // 2
+            compared.append(seed)
+    assert len(compared) > len(got) // 2
+    if not keeps_files:
+        tame = [seed for seed, is_wild, *_ in got if not is_wild]
+        assert_read_alike(program[0], library, compared, wild={*compared} - {*tame})
+        assert_read_alike(program[0], library, tame, "sluice:")
+
+
+def test_drawn_from_archives(client: sluice.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    end = FIRST + (END - FIRST) // 8
+    program = [sys.executable, "-B", str(HERE / "drawn.py"), "libnetcdf.so", str(FIRST), str(end)]
+    Path("real").mkdir()
+    tame = [log[0] for log in map(json.loads, run(*program, cwd="real").splitlines()) if not log[1]]
+    for seed in tame:
+        launch([*program[:-2], seed, seed + 1], pattern="./*.nc", readers=["--archive", "out"])
+        assert not steps_of(client, stream_of(f"{seed}.nc"))
+    assert_read_alike(sys.executable, "libnetcdf.so", tame)
+    monkeypatch.delenv("SLUICE_CLUSTER")
+    assert_read_alike(sys.executable, "libnetcdf.so", tame)
+
+
+def assert_read_alike(
+    python: str, library: object, seeds: list[int], prefix: str = "", wild: Container[int] = ()
+) -> None:
+    """A wild program may have changed an array's units between records, which is an error."""
+    words = []
+    for seed in seeds:
+        with netCDF4.Dataset(f"real/{seed}.nc") as file:
+            # By its stream's name, a file that is one step gains a record axis.
+            if not prefix or any(dim.isunlimited() for dim in file.dimensions.values()):
+                words.append(f"{seed}:{len(file.variables)}")
+    program = [python, "-B", HERE / "drawn_reading.py", library]
+    wanted = run(*program, "", *words, cwd="real").splitlines()
+    command = [str(word) for word in ("sluice", "run", "--netcdf", "--", *program, prefix, *words)]
+    got = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines()
+    assert words
+    for word, own, real in zip(words, got, wanted, strict=True):
+        (was_refused, log), (_, real_log) = json.loads(own), json.loads(real)
+        assert log == (real_log[: len(log)] if was_refused else real_log), word
+        assert not was_refused or int(word.split(":")[0]) in wild, word

@@ -10,6 +10,7 @@
 #include "format/format.h"
 #include "format/pnetcdf.h"
 #include "layer/unwinding.h"
+#include "settings/views.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -55,6 +56,22 @@ int Divert(const sluice_netcdf_call& call, Place place) {
   return (call.route == kSluiceNetcdfPnetcdf ? DivertPnetcdf : DivertNetcdf)(std::move(opening));
 }
 
+// None unless it opens a stream or an archive by its name.
+std::optional<int> EnterView(const sluice_netcdf_call& call, Process& process) {
+  const auto connect = [&] {
+    return process.Connected().map([](const Client* client) { return *client; });
+  };
+  std::optional<Result<dataset::Dataset>> dataset =
+      OpenView(call.path, connect, process.settings().patience);
+  if (!dataset) return std::nullopt;
+  if (!*dataset) return Failed(call.path, dataset->error());
+  if (call.route != kSluiceNetcdfAlone || (call.mode & NC_WRITE) != 0) {
+    return Failed(call.path,
+                  {Code::kInvalidArgument, "it can only be read, and by each process for itself"});
+  }
+  return DivertNetcdf({call, call.mode, Place::OfView(process, call.path, std::move(**dataset))});
+}
+
 int Enter(const sluice_netcdf_call& call) {
   if (call.route == kSluiceNetcdfAlone && (call.mode & (NC_DISKLESS | NC_INMEMORY)) != 0 &&
       (call.mode & NC_PERSIST) == 0) {
@@ -70,6 +87,8 @@ int Enter(const sluice_netcdf_call& call) {
   const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange
                                                     : Place::Access::kRead;
+  if (const std::optional<int> status = call.creates ? std::nullopt : EnterView(call, **process))
+    return *status;
   Result<std::optional<Place>> place = Place::Of(**process, AbsolutePathOf(call.path), access);
   if (!place) return Failed(call.path, place.error());
   if (!*place) return kSluiceNetcdfNotOurs;

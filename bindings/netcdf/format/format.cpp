@@ -1,6 +1,7 @@
 #include "format/format.h"
 
 #include "format/real_file.h"
+#include "format/view_file.h"
 #include "layer/types.h"
 #include "layer/unwinding.h"
 
@@ -68,6 +69,7 @@ struct Forward<kEntry, kEffect, int (*NC_Dispatch::*)(int, Rest...)> {
   static int Call(int id, Rest... rest) {
     return With(id, [&](Diverted& open) {
       if constexpr (kEffect == Effect::kDefines) {
+        if (open.file.place().view() != nullptr) return NC_EPERM;
         open.real.NoteDefinition();
         open.file.NoteDefinition();
       }
@@ -287,7 +289,8 @@ int Abort(int id) {
     open.file.Abandon();
     const int status = TheFormat().library->abort(open.real.id());
     // That deletes a new file which is still being defined.
-    if (std::error_code error; !fs::exists(open.file.place().SkeletonPath(), error)) {
+    if (std::error_code error; open.file.place().access() != Place::Access::kRead &&
+                               !fs::exists(open.file.place().SkeletonPath(), error)) {
       fs::remove(open.file.place().StubPath(), error);
     }
     TheFormat().files.erase(id);
@@ -308,7 +311,9 @@ void FillTable(NC_Dispatch& table, const Library& library) {
   table.close = Close;
   table.abort = Abort;
   table.redef = [](int id) {
-    return With(id, [](Diverted& open) { return open.real.Redefine(); });
+    return With(id, [](Diverted& open) {
+      return open.file.place().view() != nullptr ? NC_EPERM : open.real.Redefine();
+    });
   };
   table._enddef = [](int id, Size a, Size b, Size c, Size d) {
     return With(id, [&](Diverted& open) {
@@ -402,6 +407,22 @@ Result<const Library*> Registered(void* handle) {
   return &format.library.emplace(*library);
 }
 
+int OpenSkeleton(const Library& real, const Opening& opening, int& id) {
+  if (const View* const view = opening.place.view()) return CreateSkeleton(real, *view, id);
+  using OpenTogether = int(const char*, int, MpiHandle, MpiHandle, int*);
+  const sluice_netcdf_call& call = opening.call;
+  const fs::path path = opening.place.SkeletonPath();
+  const int status =
+      opening.team ? reinterpret_cast<OpenTogether*>(call.function)(path.c_str(), opening.mode,
+                                                                    call.ranks, call.hints, &id)
+                   : (call.creates ? real.create : real.open)(path.c_str(), opening.mode, &id);
+  if (status != NC_NOERR) {
+    Say(fmt::format("{}: {}: {}", Quoted(opening.place.stub().path), Quoted(path.native()),
+                    real.strerror(status)));
+  }
+  return status;
+}
+
 }  // namespace
 
 int DivertNetcdf(Opening opening) {
@@ -410,26 +431,18 @@ int DivertNetcdf(Opening opening) {
   if (!registered) return Failed(opening.place, registered.error());
   const Library& real = **registered;
   const std::string path = opening.place.stub().path;
-  const fs::path skeleton = opening.place.SkeletonPath();
-  const bool creates = opening.place.access() == Place::Access::kCreate;
-  using OpenTogether = int(const char*, int, MpiHandle, MpiHandle, int*);
+  // netCDF would take a view's name for a URL.
+  const std::string opening_name = opening.place.view() != nullptr ? "view.nc" : path;
   int real_id = -1;
-  if (const int status =
-          opening.team
-              ? reinterpret_cast<OpenTogether*>(call.function)(skeleton.c_str(), opening.mode,
-                                                               call.ranks, call.hints, &real_id)
-              : (creates ? real.create : real.open)(skeleton.c_str(), opening.mode, &real_id);
-      status != NC_NOERR) {
-    Say(fmt::format("{}: {}: {}", Quoted(path), Quoted(skeleton.native()), real.strerror(status)));
-    return status;
-  }
+  if (const int status = OpenSkeleton(real, opening, real_id); status != NC_NOERR) return status;
   std::unique_ptr<Diverted>& arriving = TheFormat().arriving;
-  const Status begun = RealFile::Of(real, real_id, creates).and_then([&](const RealFile& file) {
-    arriving = std::make_unique<Diverted>(file, opening);
-    return arriving->file.Begin();
-  });
+  const Status begun =
+      RealFile::Of(real, real_id, call.creates).and_then([&](const RealFile& file) {
+        arriving = std::make_unique<Diverted>(file, opening);
+        return arriving->file.Begin();
+      });
   // Given the mode of a user-defined format, nc_create touches no file, and calls Arrive.
-  const int status = begun ? real.create(path.c_str(), NC_UDF0 | NC_NETCDF4, call.id)
+  const int status = begun ? real.create(opening_name.c_str(), NC_UDF0 | NC_NETCDF4, call.id)
                            : Failed(path, begun.error());
   arriving.reset();
   if (status != NC_NOERR) real.close(real_id);

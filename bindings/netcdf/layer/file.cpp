@@ -47,6 +47,7 @@ Status File::Begin() {
 
 Status File::Resume() {
   if (Status read = Refresh(); !read) return read;
+  if (place_.view() != nullptr) records_ = place_.view()->dataset().rows();
   const Stub& stub = place_.stub();
   for (std::size_t id = 0; id < std::min(stub.kept_variables, fixed_.size()) && !shares_; ++id) {
     if (Status loaded = LoadFixed(id); !loaded) return loaded;
@@ -199,6 +200,7 @@ Result<File::Record*> File::Begun(std::uint64_t index) {
 }
 
 Result<bool> File::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
+  if (place_.access() == Place::Access::kRead) return ReadSent(id, slab, to);
   const Variable& variable = header_.variables[id];
   const auto gone = [&] {
     return Fail(Code::kAlreadyFreed, "{} has gone to the stream {}, and must be read from there",

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "layer/departed.h"
 #include "layer/layout.h"
 #include "layer/place.h"
 #include "layer/shares.h"
@@ -63,6 +64,10 @@ class File {
   [[nodiscard]] Result<bool> WriteFixed(std::size_t id, Slab slab, Memory<const std::byte> from);
   [[nodiscard]] Result<bool> WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
                                          Memory<const std::byte> from);
+  [[nodiscard]] Result<bool> ReadSent(std::size_t id, Slab slab, Memory<std::byte> to);
+  [[nodiscard]] Result<bool> ReadDeparted(const Variable& variable, std::uint64_t first,
+                                          std::size_t count, std::size_t every, Slab slab,
+                                          Memory<std::byte> to);
   [[nodiscard]] Result<Record*> Begun(std::uint64_t index);
   [[nodiscard]] std::optional<Values> Remembered(std::uint64_t index, std::size_t id) const;
   [[nodiscard]] const Note* NoteOf(std::uint64_t index) const;
@@ -120,6 +125,7 @@ class File {
   Record spare_;
   bool has_warned_ = false;
   bool may_be_failing_ = false;
+  std::optional<Departed> departed_;  // Once it is needed.
   Status health_;
 };
 

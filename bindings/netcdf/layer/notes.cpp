@@ -64,8 +64,9 @@ void Notes::DropFrom(Step step) {
   notes_.erase(std::ranges::lower_bound(notes_, step, {}, &Note::step), notes_.end());
 }
 
-Status Notes::Rewrite(core::Epoch epoch) {
+Status Notes::Rewrite(std::string_view cluster, core::Epoch epoch) {
   for (Note& note : notes_) {
+    note.cluster = cluster;
     note.epoch = epoch;
     note.is_saved = true;
     note.is_in_doubt = false;

@@ -21,6 +21,7 @@ struct Note {
   Digest path{};
   std::string launch{};
   std::uint32_t tiles = 1;
+  std::string cluster{};
   core::Epoch epoch = 0;
   bool is_saved = false;     // So is any that another follows.
   bool is_in_doubt = false;  // Its put had no seal.
@@ -34,6 +35,7 @@ struct Note {
 
 class Notes {
  public:
+  Notes() = default;
   [[nodiscard]] static Result<Notes> Read(fs::path path);
 
   // In the order of their steps.
@@ -49,7 +51,7 @@ class Notes {
   // From now on nothing is written, since another rank does that.
   void KeepInMemory() { path_.clear(); }
   // Writes them anew, as standing in that epoch.
-  [[nodiscard]] Status Rewrite(core::Epoch epoch);
+  [[nodiscard]] Status Rewrite(std::string_view cluster, core::Epoch epoch);
   [[nodiscard]] Status Append(Note note);
   [[nodiscard]] Status MarkLastSaved();
   // Those that were in doubt have been sealed.

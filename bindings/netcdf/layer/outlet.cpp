@@ -28,30 +28,33 @@ Step CompleteEnd(const wire::StreamImage& image) {
 
 }  // namespace
 
-Outlet::Outlet(Process& process, const Client& client, std::string stream, fs::path notes_folder,
-               Rank tile, std::uint32_t tiles, Notes notes)
+Outlet::Outlet(Process& process, const Client* client, std::string stream, fs::path notes_folder,
+               Rank tile, std::uint32_t tiles)
     : process_(process),
       client_(client),
       stream_(std::move(stream)),
       notes_folder_(std::move(notes_folder)),
       tile_(tile),
       tiles_(tiles),
-      patience_(process.settings().patience),
-      notes_(std::move(notes)) {}
+      patience_(process.settings().patience) {}
 
 Result<std::unique_ptr<Outlet>> Outlet::Of(Process& process, std::string stream,
                                            fs::path notes_folder, Rank tile, std::uint32_t tiles) {
-  const Result<const Client*> client = process.Connected();
+  const Result<const Client*> client =
+      process.settings().cluster_file.empty() ? nullptr : process.Connected();
   if (!client) return Fail(client.error());
-  const fs::path path = NotesPath(notes_folder, stream, tile);
-  return client::ArchiveCalls(**client)
-      .Read({stream}, process.settings().patience)
-      .and_then([&](const wire::StreamImage& image) { return StandingNotes(path, image); })
-      .map([&](Notes notes) {
-        return std::unique_ptr<Outlet>(new Outlet(process, **client, std::move(stream),
-                                                  std::move(notes_folder), tile, tiles,
-                                                  std::move(notes)));
-      });
+  std::unique_ptr<Outlet> outlet(
+      new Outlet(process, *client, std::move(stream), std::move(notes_folder), tile, tiles));
+  return outlet->NotesNow().map([&](Notes notes) {
+    outlet->notes_ = std::move(notes);
+    return std::move(outlet);
+  });
+}
+
+Result<Notes> Outlet::NotesNow() const {
+  return Image().and_then([&](const wire::StreamImage& image) {
+    return StandingNotes(NotesPath(notes_folder_, stream_, tile_), image);
+  });
 }
 
 bool Outlet::IsUnderWay() const {
@@ -118,10 +121,10 @@ Result<Step> Outlet::Decide(const Start& start, const Notes& notes) {
   Status rewound;
   if (start.overwrites || *step < image->end) {
     Say(fmt::format("{} goes on from step {}, so it is rewound to that", Quoted(stream_), *step));
-    rewound = client_.Rewind(stream_, *step, patience_);
+    rewound = client_->Rewind(stream_, *step, patience_);
   } else if (image->end > 0 && !HasFixed(start.note.fixed_values)) {
     // It discards nothing, but only a new attempt may have other fixed arrays.
-    rewound = client_.Rewind(stream_, *step, patience_);
+    rewound = client_->Rewind(stream_, *step, patience_);
   }
   return rewound.map([&] { return *step; });
 }
@@ -200,11 +203,12 @@ Error Outlet::Refusal(const std::string& why, Step rewind_to) const {
 }
 
 Result<wire::StreamImage> Outlet::Image() const {
-  return client::ArchiveCalls(client_).Read({stream_}, patience_);
+  if (client_ == nullptr) return wire::StreamImage();  // As in a new cluster.
+  return client::ArchiveCalls(*client_).Read({stream_}, patience_);
 }
 
 Status Outlet::Open(Step step, const std::string& archive) {
-  Result<Writer> writer = client_.OpenWriter(stream_, tile_, {process_.settings().run}, patience_);
+  Result<Writer> writer = client_->OpenWriter(stream_, tile_, {process_.settings().run}, patience_);
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   has_opened_ = true;
@@ -217,7 +221,7 @@ Status Outlet::Open(Step step, const std::string& archive) {
           fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
           edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), step);
         }
-        return notes_.Rewrite(epoch_);
+        return notes_.Rewrite(client_->cluster_id(), epoch_);
       })
       .and_then([&] {
         return process_.folder().Announce({stream_, archive});
@@ -251,6 +255,7 @@ Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> p
   if (step < notes_.End() || !writer_) {
     return Fail(Code::kConflict, "another file has gone on with its stream, {}", Quoted(stream_));
   }
+  note.cluster = client_->cluster_id();
   note.epoch = epoch_;
   note.tiles = tiles_;
   note.is_in_doubt = is_in_doubt;

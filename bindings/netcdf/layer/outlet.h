@@ -27,6 +27,11 @@ class Outlet {
   [[nodiscard]] const std::string& stream() const { return stream_; }
   [[nodiscard]] bool is_open() const { return writer_.has_value(); }
   [[nodiscard]] const Notes& notes() const { return notes_; }
+  // Null only for a program that reads, and has no cluster.
+  [[nodiscard]] const Client* client() const { return client_; }
+  [[nodiscard]] Timeout patience() const { return patience_; }
+  // As they are on disk and in the cluster by now.
+  [[nodiscard]] Result<Notes> NotesNow() const;
   // Whether this launch has put the stream's last step.
   [[nodiscard]] bool IsUnderWay() const;
   // Whether that step, if there is one, has these fixed values.
@@ -57,8 +62,8 @@ class Outlet {
     core::Epoch epoch = 0;  // After any rewind that it called for.
   };
 
-  Outlet(Process& process, const Client& client, std::string stream, fs::path notes_folder,
-         Rank tile, std::uint32_t tiles, Notes notes);
+  Outlet(Process& process, const Client* client, std::string stream, fs::path notes_folder,
+         Rank tile, std::uint32_t tiles);
 
   [[nodiscard]] Result<Step> Decide(const Start& start, const Notes& notes);
   [[nodiscard]] Result<Step> DecideOnce(const Start& start);
@@ -75,7 +80,7 @@ class Outlet {
   void TellOfDoubts() const;
 
   Process& process_;
-  const Client& client_;
+  const Client* client_;
   std::string stream_;
   fs::path notes_folder_;
   Rank tile_;

@@ -82,6 +82,7 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
   Result<Stub> stub = ReadStub(is_stub ? path : Beside(path));
   if (!stub) return Fail(stub.error());
   if (access == Access::kRead) {
+    if (rule != nullptr) process.Tell({"read " + rule->pattern, path, rule->pattern});
     const Rule* const own = settings.RuleFor(stub->path);
     return Place(process, own != nullptr ? *own : Rule(), std::move(*stub), access);
   }
@@ -96,6 +97,12 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
     return Fail(Code::kInvalidArgument, "its records are in Sluice, but no --netcdf matches it");
   }
   return Place(process, *rule, std::move(*stub), access);
+}
+
+Place Place::OfView(Process& process, std::string name, dataset::Dataset dataset) {
+  Place place(process, {}, {.id = "", .path = std::move(name), .notes_folder = ""}, Access::kRead);
+  place.view_ = std::make_shared<View>(std::move(dataset));
+  return place;
 }
 
 fs::path Place::StubPath() const {
@@ -179,11 +186,17 @@ Status Place::NoteKept(std::uint64_t variables) {
 
 Result<Outlet*> Place::OutletFor(const Tile& tile) {
   if (access_ == Access::kRead) {
-    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, tile.number, tile.count)
+    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, stub_.tile, stub_.tiles)
         .map([&](std::unique_ptr<Outlet> own) { return (onlooker_ = std::move(own)).get(); });
   }
-  const bool is_new = stub_.stream.empty();
+  bool is_new = stub_.stream.empty();
   if (is_new) stub_.stream = rule_.stream.empty() ? StreamOfPath(PathOfWhole(tile)) : rule_.stream;
+  if (const fs::path archives = process_->settings().archives; !archives.empty()) {
+    const std::string archive = archives / ArchiveFor(tile);
+    is_new |= std::exchange(stub_.archive, archive) != archive;
+  }
+  is_new |= std::exchange(stub_.tile, tile.number) != tile.number;
+  is_new |= std::exchange(stub_.tiles, tile.count) != tile.count;
   if (rank_ > 0) {
     return process_->OutletFor(stub_.stream, stub_.notes_folder, rank_, 1)
         .and_then(

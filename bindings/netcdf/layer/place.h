@@ -4,6 +4,7 @@
 
 #include "layer/outlet.h"
 #include "layer/tiles.h"
+#include "layer/view.h"
 
 namespace sluice::netcdf {
 
@@ -17,6 +18,9 @@ struct Stub {
   // Such a file is known by its contents while it is closed, and otherwise by its inode.
   Digest contents{};
   Digest inode{};
+  Rank tile = 0;  // A program that reads the file may lack the rule that tells.
+  std::uint32_t tiles = 1;
+  std::string archive{};  // Of the last launch that had one.
 };
 
 // With its folder's links resolved. Empty for a URL.
@@ -30,6 +34,10 @@ class Place {
   [[nodiscard]] static Result<std::optional<Place>> Of(Process& process, const fs::path& path,
                                                        Access access);
 
+  // For a stream or an archive that is read by its name. It has no files.
+  [[nodiscard]] static Place OfView(Process& process, std::string name, dataset::Dataset dataset);
+
+  [[nodiscard]] View* view() const { return view_.get(); }
   [[nodiscard]] Process& process() const { return *process_; }
   [[nodiscard]] const Rule& rule() const { return rule_; }
   [[nodiscard]] const Stub& stub() const { return stub_; }
@@ -69,6 +77,7 @@ class Place {
   Access access_;
   Rank rank_ = 0;                     // In its team.
   std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.
+  std::shared_ptr<View> view_;
 };
 
 }  // namespace sluice::netcdf

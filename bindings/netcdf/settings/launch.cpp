@@ -77,12 +77,12 @@ Result<std::vector<Remark>> LaunchFolder::Remarks() const {
   return all;
 }
 
-bool IsStub(const fs::path& path) {
+bool BeginsWith(const fs::path& path, std::string_view magic) {
   std::error_code error;
   if (!fs::is_regular_file(path, error)) return false;
-  std::string start(kStubMagic.size(), '\0');
+  std::string start(magic.size(), '\0');
   std::ifstream(path).read(start.data(), std::ssize(start));
-  return start == kStubMagic;
+  return start == magic;
 }
 
 }  // namespace sluice::netcdf

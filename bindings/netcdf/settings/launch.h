@@ -18,12 +18,13 @@ inline constexpr std::array kLaunchVariables{"SLUICE_NETCDF", "OMPI_SLUICE_NETCD
 struct Settings {
   std::string launch;  // Unlike the run's name, it is never used again.
   std::string run;
-  std::string folder;  // In which the launch began.
-  std::string cluster_file;
+  std::string folder;          // In which the launch began.
+  std::string cluster_file{};  // Empty if only archives can be read.
   Timeout patience{};
-  std::vector<Rule> rules;
-  std::vector<ConsumerGroup> consumers;
+  std::vector<Rule> rules{};
+  std::vector<ConsumerGroup> consumers{};
   bool keeps_files = false;
+  std::string archives{};  // Their folder, if there are any.
 
   // The first that matches, or null.
   [[nodiscard]] const Rule* RuleFor(const fs::path& absolute) const;
@@ -71,6 +72,7 @@ class LaunchFolder {
 // Whether the file at `path` only stands for a stream. CDO and xarray look at a file's first four
 // bytes themselves, so those are of a classic file.
 inline constexpr std::string_view kStubMagic = "CDF\001SLU";
-[[nodiscard]] bool IsStub(const fs::path& path);
+[[nodiscard]] bool BeginsWith(const fs::path& path, std::string_view magic);
+[[nodiscard]] inline bool IsStub(const fs::path& path) { return BeginsWith(path, kStubMagic); }
 
 }  // namespace sluice::netcdf

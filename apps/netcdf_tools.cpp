@@ -1,0 +1,74 @@
+#include "netcdf_tools.h"
+
+#include "launch/process.h"
+
+namespace sluice::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<std::string> Preloads() {
+  const fs::path prefix = launch::ThisProgram().parent_path().parent_path();
+  for (const char* const folder : {SLUICE_LIBDIR, "lib"}) {
+    const fs::path layer = prefix / folder / "libsluice_netcdf.so";
+    if (std::error_code error; !fs::exists(layer, error)) continue;
+    if (layer.native().find_first_of(" :") != std::string::npos) {
+      return Fail(Code::kSystem, "{} cannot be preloaded, since its path has a space or a colon",
+                  Quoted(layer.native()));
+    }
+    const char* const others = std::getenv("LD_PRELOAD");  // NOLINT(concurrency-mt-unsafe)
+    return others != nullptr ? fmt::format("{}:{}", others, layer.native()) : layer.native();
+  }
+  return Fail(Code::kSystem,
+              "this Sluice was built without netCDF's headers, so it lacks the layer");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LayerSession>> LayerSession::Begin(const netcdf::Settings& settings) {
+  const Result<std::string> preloads = Preloads();
+  if (!preloads) return Fail(preloads.error());
+  std::unique_ptr<LayerSession> session;
+  const auto begin_in = [&](const fs::path& parent) {
+    session.reset(
+        new LayerSession(parent / ("launch-" + settings.launch), *preloads, settings.patience));
+    return session->folder_.Write(settings);
+  };
+  Status begun = begin_in(fs::path(settings.folder) / netcdf::kOwnFolder);
+  // Those who only read may be in somebody else's folder.
+  if (std::error_code error; !begun && settings.rules.empty())
+    begun = begin_in(fs::absolute(fs::temp_directory_path(error), error));
+  return begun.map([&] { return std::move(session); });
+}
+
+LayerSession::~LayerSession() {
+  std::error_code ignored;
+  fs::remove_all(folder_.path(), ignored);
+  const fs::path parent = folder_.path().parent_path();
+  if (parent.filename() == netcdf::kOwnFolder) fs::remove(parent, ignored);  // If it is empty.
+}
+
+std::map<std::string, std::string> LayerSession::Variables() const {
+  std::map<std::string, std::string> variables{{"LD_PRELOAD", preloads_}};
+  for (const char* const name : netcdf::kLaunchVariables) variables[name] = folder_.path();
+  return variables;
+}
+
+Result<std::string> LayerSession::Show(const dataset::Sources& sources,
+                                       const netcdf::Connect& connect, std::size_t number) const {
+  constexpr std::size_t kLongestStem = 64;
+  // Tools show a file's name, and NCO takes some signs in it for those of another host's.
+  const fs::path named = sources.stream.empty() ? sources.archive : sources.stream;
+  std::string stem = (named.has_filename() ? named : named.parent_path()).stem();
+  stem.resize(std::min(stem.size(), kLongestStem));
+  std::ranges::replace_if(
+      stem, [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '-'; }, '_');
+  const fs::path path = folder_.path() / std::to_string(number) / (stem + ".nc");
+  return netcdf::OpenNamed(sources, connect, patience_)
+      .and_then([&](const dataset::Dataset& rows) {
+        return netcdf::WriteView(path, rows, !sources.stream.empty());
+      })
+      .map([&] { return path.native(); });
+}
+
+}  // namespace sluice::cli

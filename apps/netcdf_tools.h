@@ -1,0 +1,36 @@
+// Runs programs with the netCDF layer, and hands them streams and archives as files.
+#pragma once
+
+#include <map>
+
+#include "settings/launch.h"
+#include "settings/views.h"
+
+namespace sluice::cli {
+
+// A launch's folder, which it removes.
+class LayerSession {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<LayerSession>> Begin(
+      const netcdf::Settings& settings);
+  LayerSession(const LayerSession&) = delete;
+  LayerSession& operator=(const LayerSession&) = delete;
+  ~LayerSession();
+
+  [[nodiscard]] const netcdf::LaunchFolder& folder() const { return folder_; }
+  // What a program needs in its environment.
+  [[nodiscard]] std::map<std::string, std::string> Variables() const;
+  // Gives the path of a file that stands for those rows. It replaces the last of that `number`.
+  [[nodiscard]] Result<std::string> Show(const dataset::Sources& sources,
+                                         const netcdf::Connect& connect, std::size_t number) const;
+
+ private:
+  LayerSession(std::filesystem::path folder, std::string preloads, Timeout patience)
+      : folder_(std::move(folder)), preloads_(std::move(preloads)), patience_(patience) {}
+
+  netcdf::LaunchFolder folder_;
+  std::string preloads_;
+  Timeout patience_;
+};
+
+}  // namespace sluice::cli

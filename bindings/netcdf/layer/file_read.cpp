@@ -1,0 +1,49 @@
+// What a File does only if it is open for reading alone.
+#include "layer/file.h"
+
+namespace sluice::netcdf {
+
+Result<bool> File::ReadSent(std::size_t id, Slab slab, Memory<std::byte> to) {
+  if (place_.view() != nullptr) return place_.view()->Read(id, slab, to);
+  const Variable& variable = header_.variables[id];
+  if (!variable.has_records) {
+    if (!IsOneStep() || place_.stub().stream.empty()) return fixed_[id].Read(variable, slab, to);
+    return ReadDeparted(variable, 0, 1, 1, slab, to);
+  }
+  // The notes serve for small variables, and for the records from before a variable was defined.
+  const Slab inner = slab.WithoutFirstAxis();
+  bool all_fit = true;
+  for (std::size_t i = 0; i < slab.count[0]; ++i) {
+    const std::uint64_t index = slab.start[0] + i * slab.Stride(0);
+    const Memory<std::byte> rest{to.data + i * inner.elements() * SizeOf(to.dtype), to.dtype};
+    std::optional<Values> noted = Remembered(index, id);
+    if (!noted) {
+      return ReadDeparted(variable, index, slab.count[0] - i, slab.Stride(0), inner, rest)
+          .map([&](bool fit) { return fit && all_fit; });
+    }
+    all_fit &= noted->Read(variable, inner, rest);
+  }
+  return all_fit;
+}
+
+Result<bool> File::ReadDeparted(const Variable& variable, std::uint64_t first, std::size_t count,
+                                std::size_t every, Slab slab, Memory<std::byte> to) {
+  const Stub& stub = place_.stub();
+  if (stub.tiles > 1) {
+    return Fail(Code::kInvalidArgument, "it is one of several tiles. Open them all, joined, as {}",
+                ShellWord("sluice:" + stub.stream));
+  }
+  if (!first_step_ || NoteOf(first) == nullptr) {
+    return Fail(Code::kRewound, "its record {}, counting from 0, is no longer a step of {}", first,
+                Quoted(stub.stream));
+  }
+  if (!departed_) {
+    Result<Departed> opened =
+        Departed::Of(*outlet_, {stub.stream, stub.archive, *first_step_, *first_step_ + next_ - 1});
+    if (!opened) return Fail(opened.error());
+    departed_ = std::move(*opened);
+  }
+  return departed_->Read(variable, *first_step_ + first, count, every, slab, to);
+}
+
+}  // namespace sluice::netcdf

@@ -1,0 +1,79 @@
+#include "settings/views.h"
+
+#include "settings/launch.h"
+
+namespace sluice::netcdf {
+namespace {
+
+constexpr std::string_view kViewMagic = "CDF\001SLV";
+
+struct ViewFile {
+  bool is_live = false;
+  Bytes saved{};
+};
+
+bool IsArchive(const fs::path& path) {
+  std::error_code error;
+  return !path.empty() && fs::is_directory(path / ".sluice" / "log", error);
+}
+
+Result<dataset::Dataset> ReadView(const fs::path& path, const Connect& connect) {
+  return ReadBytes(path)
+      .and_then([](const Bytes& bytes) {
+        return Decode<ViewFile>(ByteView(bytes).subspan(std::min(bytes.size(), kViewMagic.size())));
+      })
+      .and_then([&](const ViewFile& view) {
+        if (!view.is_live) return dataset::Dataset::Restore(view.saved, std::nullopt);
+        return connect().and_then(
+            [&](const Client& client) { return dataset::Dataset::Restore(view.saved, client); });
+      });
+}
+
+}  // namespace
+
+std::optional<dataset::Sources> SourcesNamed(std::string_view word) {
+  std::error_code error;
+  const auto folder = [&](std::string_view typed) { return fs::absolute(typed, error).native(); };
+  if (IsArchive(word)) return dataset::Sources{"", folder(word)};
+  if (!word.starts_with(kViewPrefix) || word == kViewPrefix || fs::exists(word, error))
+    return std::nullopt;
+  word.remove_prefix(kViewPrefix.size());
+  if (IsArchive(word)) return dataset::Sources{"", folder(word)};
+  for (std::size_t plus = 0; (plus = word.find('+', plus + 1)) != std::string_view::npos;) {
+    if (IsArchive(word.substr(plus + 1)))
+      return dataset::Sources{std::string(word.substr(0, plus)), folder(word.substr(plus + 1))};
+  }
+  return dataset::Sources{std::string(word)};
+}
+
+Result<dataset::Dataset> OpenNamed(dataset::Sources sources, const Connect& connect,
+                                   Timeout patience) {
+  if (sources.stream.empty()) return dataset::Dataset::Open(sources, std::nullopt, patience);
+  return connect().and_then([&](const Client& client) {
+    Result<dataset::Dataset> named = dataset::Dataset::Open(sources, client, patience);
+    if (named) return named;
+    std::error_code error;
+    sources.stream = StreamOfPath(fs::weakly_canonical(fs::absolute(sources.stream, error), error));
+    Result<dataset::Dataset> of_path = dataset::Dataset::Open(sources, client, patience);
+    const bool says_more =
+        !of_path && named.error().code == Code::kNotYet && of_path.error().code != Code::kNotYet;
+    return of_path || says_more ? of_path : named;
+  });
+}
+
+Status WriteView(const fs::path& path, const dataset::Dataset& dataset, bool is_live) {
+  Bytes bytes = Encode(ViewFile{is_live, dataset.Save()});
+  const ByteView magic = std::as_bytes(std::span(kViewMagic));
+  bytes.insert(bytes.begin(), magic.begin(), magic.end());
+  return WriteBytes(path, bytes, Writing::kReplace);
+}
+
+std::optional<Result<dataset::Dataset>> OpenView(std::string_view typed, const Connect& connect,
+                                                 Timeout patience) {
+  if (BeginsWith(typed, kViewMagic)) return ReadView(typed, connect);
+  std::optional<dataset::Sources> sources = SourcesNamed(typed);
+  if (!sources) return std::nullopt;
+  return OpenNamed(*std::move(sources), connect, patience);
+}
+
+}  // namespace sluice::netcdf

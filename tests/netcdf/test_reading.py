@@ -1,0 +1,138 @@
+"""Programs that know only netCDF read streams and archives."""
+
+import subprocess
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+from harness import run
+from launching import PYTHONS, launch, model, stream_of
+
+import sluice
+
+pytest_plugins = ["launch_fixtures"]
+
+READ = ("sluice", "run", "--netcdf", "--")
+ARCHIVE = ("--archive", "out")
+
+
+def refused(*command: object) -> str:
+    words = [str(word) for word in (*READ, *command)]
+    ended = subprocess.run(words, capture_output=True, text=True, check=False)
+    assert ended.returncode != 0, ended.stdout
+    return ended.stderr
+
+
+def values_of(path: str, name: str) -> list[object]:
+    with netCDF4.Dataset(path) as file:
+        return list(file[name][...].tolist())
+
+
+@pytest.mark.parametrize(
+    ("name", "where"),
+    [
+        ("his.nc", "live"),
+        ("his.nc", "archived"),
+        ("sluice:his.nc", "live"),
+        ("sluice:his.nc+out/his.zarr", "joined"),
+        ("out/his.zarr", "archived"),
+    ],
+)
+@pytest.mark.usefixtures("client")
+def test_tools(name: str, where: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    field = ["-setrtomiss,0,9000", "-enlarge,r36x18", "-add", "-topo,r36x18", "-enlarge,r36x18"]
+    days = ["-settaxis,2000-01-01,00:00:00,1day", *field, "-seq,1,4"]
+    run("cdo", "-s", "-f", "nc", "-r", "-setname,depth", *days, "real.nc")
+    readers = ("--consumers", "test") if where == "live" else ARCHIVE
+    launch(["nccopy", "real.nc", "his.nc"], readers=readers)
+    if where == "archived":
+        monkeypatch.delenv("SLUICE_CLUSTER")
+
+    def data(dump: str) -> str:
+        return dump.split("data:")[1]
+
+    assert data(run(*READ, "ncdump", name)) == data(run("ncdump", "real.nc"))
+    assert run(*READ, "cdo", "-s", "infon", name) == run("cdo", "-s", "infon", "real.nc")
+    for tool in ["ncra", "-O"], ["cdo", "-s", "-remapbil,r8x4", "-timmean"]:
+        run(*tool, "real.nc", "wanted.nc")
+        run(*READ, *tool, name, "got.nc")
+        for variable in "depth", "time", "lon":
+            assert values_of("got.nc", variable) == values_of("wanted.nc", variable)
+
+
+@pytest.mark.parametrize("python", PYTHONS)
+def test_a_stream_that_never_saw_netcdf(client: sluice.Client, python: Path) -> None:
+    values = {
+        "half": np.array([1.5, -2], "f2"),
+        "wave": np.array([1 + 2j, 3 + 4j]),
+        "wet/dry": np.array([True, False]),
+    }
+    arrays = [
+        sluice.Array(name, each.dtype, each.shape, dims=["x"]) for name, each in values.items()
+    ]
+    with client.writer(stream_of("sea")) as writer:
+        for step in 3, 7:
+            writer.put(step, values, sluice.Declaration(arrays, consumers={"test": 1}))
+    program = """
+import netCDF4
+with netCDF4.Dataset("sluice:sea") as file:
+    print([each[:].tolist() for each in file.variables.values()], file["wave"][1, :, 1].tolist())
+    try: file.title = "changed"
+    except (AttributeError, RuntimeError): print("refused")
+"""
+    wanted = [[3, 7], [[1.5, -2.0]] * 2, [[[1.0, 2.0], [3.0, 4.0]]] * 2, [[1, 0]] * 2]
+    assert run(*READ, python, "-c", program).splitlines() == [f"{wanted} [2.0, 4.0]", "refused"]
+
+
+@pytest.mark.parametrize("name", ["his.nc", "sluice:his.nc"])
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.usefixtures("client")
+def test_a_step_that_is_replaced_after_the_open_is_an_error(name: str, is_warm: bool) -> None:
+    launch(model("leg([1, 2, 3])"))
+    restart = model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 7); write(f, 2, 8)")
+    words = ["sluice", "run", "--netcdf", "his.nc", "--consumers", "test", "--", *restart]
+    program = f"""
+    import subprocess
+    file = netCDF4.Dataset({name!r})
+    assert not {is_warm} or file["u"][:, 5].tolist() == [1, 2, 3]
+    subprocess.run({words!r}, check=True)
+    assert file["u"][0, 5] == 1
+    file["u"][1]
+    """
+    assert "rewound" in refused(*model(program))
+
+
+def test_a_freed_step_is_an_error(client: sluice.Client) -> None:
+    launch(model("leg([1, 2, 3])"))
+    client.reader(stream_of(), "test").release(0)
+    assert "time = UNLIMITED ; // (3 currently)" in run(*READ, "ncdump", "-h", "his.nc")
+    assert "step 0 of" in refused("ncdump", "his.nc")
+    run(*READ, "ncra", "-d", "time,1,2", "his.nc", "mean.nc")
+    assert values_of("mean.nc", "u") == [[2.5] * 40]
+
+
+@pytest.mark.usefixtures("client")
+def test_means_are_not_taken_for_a_files_records() -> None:
+    launch(model("leg([1, 2, 3, 4])"), "--archive-options", "--mean 2", readers=ARCHIVE)
+    assert "Open that folder instead" in refused("ncdump", "his.nc")
+    run(*READ, "nccopy", "out/his.zarr", "means.nc")
+    assert values_of("means.nc", "u") == [[1.5] * 40, [3.5] * 40]
+
+
+@pytest.mark.usefixtures("client")
+def test_an_archive_that_missed_a_restart_is_not_read(monkeypatch: pytest.MonkeyPatch) -> None:
+    launch(model("leg([1, 2])"), readers=ARCHIVE)
+    launch(model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 7)"))
+    monkeypatch.delenv("SLUICE_CLUSTER")
+    assert "has not followed" in refused("ncdump", "his.nc")
+
+
+@pytest.mark.usefixtures("client")
+def test_a_launch_reads_one_stream_and_writes_another() -> None:
+    launch(model("leg([1, 2])"))
+    launch(["nccopy", "sluice:his.nc", "his2.nc"])
+    run(*READ, "nccopy", "his2.nc", "copy.nc")
+    assert values_of("copy.nc", "v") == [[1] * 40, [2] * 40]
+    assert "no complete step" in refused("ncdump", "sluice:nothing")
+    assert "give it last" in launch(["true"], pattern="--keep-files", exits=2)
