@@ -1,6 +1,6 @@
 """Draws step time and a node's ledger against nodes and against ranks, for each build.
 
-    python bench/plot_scale.py bench/results/scale.csv docs/images/scale.png
+    python bench/plot_scale.py bench/results/scale.csv journal/figures-of-0.2.0.png
 
 Each row of the CSV is one run of `headroom.json`, cut down to that many producers.
 """

@@ -1,7 +1,7 @@
 # Journal
 
 Why Sluice works as it does. Each entry gives a problem, the options with their numbers, the wrong guesses and the choice. It describes
-the code of its time, and [Architecture](../docs/architecture.md) describes today's, with a [glossary](../docs/architecture.md#glossary).
+the code of its time, and [Architecture](../docs/architecture.md) describes today's, with a [glossary](../src/README.md#glossary).
 Names such as `bulk` and `tidewater` are [workloads](../bench/README.md#the-workloads). Compare figures only
 within one table.
 
@@ -57,6 +57,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Leads of recovery](leads-recovery.md), and [of missing values](leads-marks.md) | What became of each |
 | [Leads after the fixes of 0.6.0](leads-0.6.0.md) | What was seen or suspected, and not settled |
 | [Where the documents disagreed](documents-that-disagreed.md) | Each now says what the code does. Some narrowed promises are back |
+| [A short manual](short-manual.md) | Half the words, by who needs each sentence. The [finer rules](rules/README.md) and [older figures](older-figures.md) are here |
 | [Searching for needless waits](searching-for-needless-waits.md) | Drawn jobs, and a judge that shares no code with admission |
 | [Whose silence the fill timeout measures](fill-clocks.md) | The missing rank's own, on a clock that outlasts an election |
 | [Thousands of streams](many-streams.md) | Admission keeps running sums, and finished streams go dormant |

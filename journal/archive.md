@@ -61,7 +61,7 @@ That alone [lost rows](bugs/archive_of_another_run_is_rewound.md), since the gro
 
 ## Speed
 
-The aim was 80% of what the compressor or the disk allows. **It is missed:** [the manual's table](../docs/archive.md#speed) has 59 to 75%, and 29% for arrays of 16 KiB. The comparison gives the bare compressor the same cores,
+The aim was 80% of what the compressor or the disk allows. **It is missed:** [the manual's table](older-figures.md#the-archive) has 59 to 75%, and 29% for arrays of 16 KiB. The comparison gives the bare compressor the same cores,
 on which the archive must also receive and write. In a profile of 1 MiB arrays, 71% of its time was in Zstandard and Blosc, 10% in writing files and 9% in sockets. Between rounds, the cores are idle for 5 to 20% of the time.
 
 | Change, alone | Result on four cores |

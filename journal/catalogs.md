@@ -9,7 +9,7 @@ a frozen node was declared dead after 16 s.
 ## The choice
 
 A complete step that nobody is about to read has its records, its **catalog**, cut into pages. Five nodes keep each page as a file, and the ledger keeps the pages' checksums
-and a sum for each node. Whoever needs the records has them **brought back into the ledger, through the log**. [The manual](../docs/deep-backlogs.md) has the details.
+and a sum for each node. Whoever needs the records has them **brought back into the ledger, through the log**. [The manual](../docs/limits.md#the-ledgers-memory) has the details.
 
 That last part is what made the design small enough to finish. Locating, judging a repeat, adopting, taking back, writing off and draining all run as before, on a catalog that is whole.
 The new code is a cache: when something leaves, how it returns, and how users take turns.

@@ -102,4 +102,4 @@ Against the start of this round, alternately and with a barrier, `scattered` wen
 ## The command line
 
 400 arrays of 8 KiB took a process and a connection each, at 1 MB/s. `put` now takes many files and
-`get` many outputs; [Speed by language](../docs/language-speed.md) has the result.
+`get` many outputs; [Speed by language](older-figures.md#languages) has the result.

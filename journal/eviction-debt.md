@@ -82,7 +82,7 @@ before it left memory, so only a small part came back. The policy still charges 
 
 ## Readers that compute
 
-The sweep above had quick readers. With slow ones flash made a run up to 24% longer, and so I ran [a grid](../docs/pressure.md#a-reader-pauses) of
+The sweep above had quick readers. With slow ones flash made a run up to 24% longer, and so I ran [a grid](older-figures.md#a-reader-pauses) of
 readers' paces, breaks and speeds. Its worst cases after each change, as the run's length over that without flash, one run each:
 
 | | A reader of 0.65 s with a break, 9.6 MiB/s | 1.15 s, 9.6 | 1.15 s, 5.2 | 1.8 s, 5.2 |
@@ -138,7 +138,7 @@ A step cost more the deeper the backlog was. At 12,000 steps, a profile put over
 The ledger now keeps the steps that could be evicted in an ordered set, which each change of a node's share updates. The order of victims is the same.
 
 Five nodes of 512 MiB with flash took steps of 128 KiB that nobody read. Each cell is CPU time of the control thread for a step, in ms, on the leader and on a follower. They are single runs of an -O1 build on a busy machine,
-and [catalogs](../docs/deep-backlogs.md) came in between the two.
+and [catalogs](../docs/limits.md#the-ledgers-memory) came in between the two.
 
 | Steps in the backlog | Searching | The ordered set |
 |---|---|---|

@@ -100,7 +100,7 @@ caches and each entry of the log wakes 64 replicas, so no one function leads
 
 ## Languages
 
-On large arrays, C, Fortran and Python run at the speed of C++. [Speed by language](../docs/language-speed.md)
+On large arrays, C, Fortran and Python run at the speed of C++. [Speed by language](older-figures.md#languages)
 has the timings of `bench/languages/run.py`, with their machine.
 
 ## While nodes fail
@@ -132,7 +132,7 @@ These runs are at `44f910b`.
 | Stays away | 0.11 s after it is declared dead, in all three runs | 3 s: **met** |
 
 Repair from flash takes as long as the devices need: [the journal](repair-pace.md) has such runs.
-[Under pressure](../docs/pressure.md) has the late producer, the spill burst and memory.
+[Under pressure](older-figures.md#under-pressure) has the late producer, the spill burst and memory.
 
 ## Separate machines
 

@@ -86,7 +86,7 @@ At that commit, with 16 nodes capped, 8+1 parity carried 0.90, 0.88 and 0.88 GB/
 ### The real 2 TB step: an estimate
 
 This is arithmetic, for 64 nodes of 256 GB and 32 rank hosts, all with 100 Gbit/s links. No link faster than about 7 Gbit/s has been measured.
-[Sizing a cluster](../docs/sizing.md#sizing-tidewater) has the memory and flash.
+[Sizing a cluster](older-figures.md#sizing-tidewater) has the memory and flash.
 
 | Part | From | A step |
 |---|---|---|
@@ -119,9 +119,9 @@ two runs, of 14 and 9 steps of 10 GiB, at commit `1a6ffbc` with default settings
 | 8.5 million fragments of 4 KiB a step, on 64 nodes, in one run of 3 steps | 12 turns of a control thread took over 50 ms of CPU. The longest took 112, and the next 62 |
 | `crowd.json`, on 128 nodes of 160 MiB with a machine each, with the ledger of `854fdfd` | 1.9 s a step over 8 steps. The largest node reached 125 MiB |
 
-Every node applies every put, and holds those of the steps that are being filled or read. That part of its ledger grows with the ranks, and does not shrink as nodes are added. A [backlog's part](../docs/deep-backlogs.md#what-it-costs) does.
+Every node applies every put, and holds those of the steps that are being filled or read. That part of its ledger grows with the ranks, and does not shrink as nodes are added. A [backlog's part](older-figures.md#deep-backlogs) does.
 
-![Step time and a node's ledger, against nodes and against producers](../docs/images/scale.png)
+![Step time and a node's ledger, against nodes and against producers](figures-of-0.2.0.png)
 
 The points are in [scale.csv](../bench/results/scale.csv). A step's time is from one run of 8 steps on that other set, so it does not compare with the table. The ledger is its
 heap with two live steps, in [a replica by itself](spreading-the-ledger.md#how-i-measured).

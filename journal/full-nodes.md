@@ -4,7 +4,7 @@
 and the repair of a node that returned empty.
 
 **Choice.** The arena is allocated and verified behind a node that serves. Audits and plans have cursors. Other nodes rebuild for an empty one, and each client shuffles its ring.
-[The manual](../docs/full-nodes.md) has the present figures. All runs shared 32 cores with other work, at a load of 25 to 250. Release 0.3.0 was a release build, and the new code `-O1`.
+[The manual](older-figures.md#full-nodes) has the present figures. All runs shared 32 cores with other work, at a load of 25 to 250. Release 0.3.0 was a release build, and the new code `-O1`.
 
 ## Start and restart
 

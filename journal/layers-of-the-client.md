@@ -13,7 +13,7 @@ Behaviour had to stay exactly as it was.
 
 ## The folders
 
-They follow from a list of what each file includes. [The architecture](../docs/architecture.md#the-layers-of-the-data-path) has the tables, and
+They follow from a list of what each file includes. [The architecture](../src/README.md#the-layers-of-the-data-path) has the tables, and
 [the ledger's test](layers-of-the-core.md) now checks all three libraries. Three edges pointed the wrong way.
 
 | Edge | Cut |

@@ -21,7 +21,7 @@ A list of the functions that each file uses from each other file showed that few
 | A record's method was really a rule | `State::Reckon` called the budget and admission | It is now `ReckonStep`, in `budget/reckoning.h` |
 
 Admission was two things. Working out a window only reads the state, and the budget needs that. Admitting a step evicts and skips others, and needs the budget.
-So `windows` lies below `budget`, and `admission` above it. [The architecture](../docs/architecture.md#the-layers-of-the-ledger) lists all eleven layers.
+So `windows` lies below `budget`, and `admission` above it. [The architecture](../src/README.md#the-layers-of-the-ledger) lists all eleven layers.
 No callback or interface was added to break a cycle.
 
 Two layers, records below rules, would have been less work, but would have left nearly all the logic in one cycle. A CMake target for each layer would not have checked

@@ -6,7 +6,7 @@ brought another case. In 0.5.0, [a requeued job](bugs/requeued_job_mixes_a_step.
 [Intel MPI on 17 hosts](bugs/intel_mpi_on_17_hosts_stalls_itself.md) waited for itself. Five more bugs were relaunched stages and scripts, whose step waited for a repeat that nobody would make.
 
 **Choice.** A name comes only from the user, or from [`sluice run`](sluice-run.md). An unnamed process is a run by itself. A run adds to another's step
-only once it has repeated that. [The internals](../docs/internals/calls.md#whose-step-it-is) have the rules. The options below were weighed by reading, unless a row says otherwise.
+only once it has repeated that. [The internals](rules/calls.md#whose-step-it-is) have the rules. The options below were weighed by reading, unless a row says otherwise.
 
 ## Who needs a name
 

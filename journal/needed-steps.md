@@ -3,7 +3,7 @@
 **Problem.** [Windows](windows.md) kept streams apart, but testers still found a dozen programs that stalled, or got `too_large`, beside empty memory. Each report
 proposed a fix, and most of those would have stalled another program. No rule serves [every program](undeclared-needs.md), since stored bytes cannot be taken back. Empty room can.
 
-**Choice.** The windows stay, with four rules on top. [The manual](../docs/internals/room.md#what-a-needed-step-takes) has their order.
+**Choice.** The windows stay, with four rules on top. [The manual](rules/room.md#what-a-needed-step-takes) has their order.
 
 | Rule | Failing seeds of the independent search |
 |---|---|

@@ -1,7 +1,7 @@
 # Packing in the data path
 
 A put ran at the speed of its host's link while the cores idled, so the only way to a shorter stall was to send fewer bytes. This entry is about where packing sits, and when it is used.
-[The manual](../docs/packing.md) has the result.
+[The manual](../docs/precision.md#packing) has the result.
 
 ## Figures
 

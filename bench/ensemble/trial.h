@@ -7,7 +7,7 @@
 namespace sluice::ensemble {
 
 // Forks, so the caller must be its process's only thread. Fails unless every byte was verified.
-// docs/ensembles.md lists the report's fields.
+// journal/older-figures.md lists the report's fields.
 [[nodiscard]] Result<bench::Report> RunTrial(const Plan& plan);
 
 }  // namespace sluice::ensemble

@@ -15,5 +15,5 @@ so programs and ADIOS2's own bindings pass temporaries. ADIOS2 does not pass `Pe
 **Test.** `test_adios_section_garbage`, in tests/bugs/adios, reuses the memory of deferred puts and compares with BP5.
 
 **Cost.** A rank holds a copy of its step until `EndStep`, as with SST. With the command of
-[the speed table](../../docs/language-speed.md#adios2), a step of 128 MiB took 89 ms against 66 borrowed: medians of five alternating runs,
+[the speed table](../older-figures.md#adios2), a step of 128 MiB took 89 ms against 66 borrowed: medians of five alternating runs,
 on 32 shared cores at a load of 60 to 75.

@@ -1,6 +1,6 @@
 # import_cannot_be_repeated_after_upgrade
 
-**It has no fix, and is [a limit in the manual](../../docs/upgrading.md#from-release-020).** Nothing is lost: the import refuses, and the folder stays whole.
+**It has no fix, and is [a limit in the manual](../rules/nodes.md#from-release-020).** Nothing is lost: the import refuses, and the folder stays whole.
 
 **Found by** a model, testing the operator's tools.
 

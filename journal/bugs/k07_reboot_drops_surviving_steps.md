@@ -62,6 +62,6 @@ So the change is wrong, and no soak was run. In the last row the survivors diffe
 A second reader, a model, accepted steps 1 to 3 but not step 4. Survivors need only know that a release may have happened. Holders could remember serving a get, and a salvage could keep
 the steps that nobody had opened, so that only a release or abort with no get before it would wait. That was not built.
 
-The gain would be small in any case. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/limits.md#when-most-voters-reboot).
+The gain would be small in any case. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/recovery.md#salvage).
 
 **Test.** `test_k07_reboot_drops_surviving_steps` in tests/bugs/recovery asked that some step stay readable. It now asks that each is reported lost.

@@ -17,7 +17,7 @@ is right in the first and a wrong answer in the second, so they must be reported
 **A second look,** by another model, agrees. At 08ccc9f the only files that a node syncs are spill files and its settings, a rewind is acknowledged
 before any file is deleted, and no log line names a rewind or a release. So nothing on the rebooted hosts tells the two histories apart. If every
 host reboots it is worse: no copy of the ledger is left, and a spill file has neither a stream's name nor a declaration. An operator's option would
-help only the first case, for one old release, and was not built. It is a [limit in the manual](../../docs/upgrading.md#from-release-010).
+help only the first case, for one old release, and was not built. It is a [limit in the manual](../rules/nodes.md#from-release-010).
 
 **A third look** agrees too. The surviving log cannot know what a majority did after it stopped, and clean stops leave no mark on disk that could order them.
 

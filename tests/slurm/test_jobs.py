@@ -83,7 +83,7 @@ def write_model_and_analysis() -> None:
 @pytest.mark.parametrize("cancel", [False, True])
 def test_the_recipe_that_shares_hosts_with_the_model(site: Site, cancel: bool) -> None:
     write_model_and_analysis()
-    job = site.submit("--nodes=4", "--ntasks=8", write_script("job", example("cluster.md")))
+    job = site.submit("--nodes=4", "--ntasks=8", write_script("job", example("slurm.md")))
     site.await_a_step("staging")
     if cancel:
         site.run("scancel", job)
@@ -97,7 +97,7 @@ def test_the_recipe_that_shares_hosts_with_the_model(site: Site, cancel: bool) -
 
 def test_the_recipe_starts_afresh_when_it_is_requeued(site: Site) -> None:
     write_model_and_analysis()
-    job = site.submit("--nodes=4", "--ntasks=8", write_script("job", example("cluster.md")))
+    job = site.submit("--nodes=4", "--ntasks=8", write_script("job", example("slurm.md")))
     site.await_a_step("staging")
     site.requeue(job)
     site.resume(job)
@@ -108,7 +108,7 @@ def test_the_recipe_starts_afresh_when_it_is_requeued(site: Site) -> None:
 
 def test_a_job_of_a_chain_refuses_to_go_on_when_it_is_requeued(site: Site) -> None:
     write_model_and_analysis()
-    job = site.submit("--nodes=4", "--ntasks=4", write_script("job", example("slurm.md")))
+    job = site.submit("--nodes=4", "--ntasks=4", write_script("job", example("slurm.md", 1)))
     site.await_a_step(f"run-{job}.0/staging")
     site.requeue(job)
     site.resume(job)
@@ -132,7 +132,7 @@ def test_the_script_for_mpiexec(site: Site, monkeypatch: pytest.MonkeyPatch, mpi
         'sluice release ocean 0 --consumer "$rank"',
     )
     Path("allocation").write_text("host1\nhost1\nhost2\nhost2\nhost3\nhost3\n")
-    script = example("slurm.md", 2).replace("sluice node ", "sluice node --memory 64MiB ")
+    script = example("slurm.md", 3).replace("sluice node ", "sluice node --memory 64MiB ")
     if mpi == "mpich":
         script = script.replace("# mpi=(", "mpi=(")
     script = write_script("job", script.replace("(mpiexec ", f"(mpiexec.{mpi} "))
@@ -144,7 +144,7 @@ def test_the_script_for_mpiexec(site: Site, monkeypatch: pytest.MonkeyPatch, mpi
 @pytest.mark.parametrize("lost", ["", "host4"])
 def test_steps_are_saved_at_the_time_limit_and_read_by_the_next_job(site: Site, lost: str) -> None:
     write_model_and_analysis()
-    script = write_script("job", example("slurm.md"))
+    script = write_script("job", example("slurm.md", 1))
     first = site.submit("--nodes=4", "--ntasks=4", script)
     site.await_a_step(f"run-{first}.0/staging")
     if lost:
@@ -191,7 +191,7 @@ pathlib.Path("read-" + os.environ["ATTEMPT"]).touch()
 def test_a_chain_of_three_jobs_reads_each_surviving_step_once(site: Site) -> None:
     write_script("model", CHAINED_MODEL)
     write_script("analysis", CHAINED_ANALYSIS.format(python=sys.executable))
-    script, saved = write_script("job", example("slurm.md")), ""
+    script, saved = write_script("job", example("slurm.md", 1)), ""
     for attempt, reads in enumerate([1, 3, 6]):
         terms = f"--export=ALL,ATTEMPT={attempt},READS={reads}"
         job = site.submit("--nodes=3", "--ntasks-per-node=1", terms, script, saved)

@@ -5,7 +5,7 @@ from lab.manual import example
 
 
 def test_carry_recipe_repeats_first_jobs_steps(lab: Lab, trigger: bool) -> None:
-    lines = example("recipes.md", "sluice export").splitlines()
+    lines = example("slurm.md", "In each later job").splitlines()
     export, take_in = (
         next(line for line in lines if f"sluice {word}" in line) for word in ("export", "import")
     )

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from lab import BUILD, ROOT, Lab, error_of, expect, run, wait_until
 
-RECIPES = ROOT / "docs/recipes.md"
+RECIPES = ROOT / "docs/early-puts.md"
 
 
 def test_early_put_recipe_drops_failed_step(lab: Lab, trigger: bool) -> None:

@@ -1,7 +1,7 @@
 """A job of the manual's Slurm chain that is requeued repeats no step, and skips none in silence.
 
 Promise: docs/slurm.md says to requeue a job whose host was lost, and retried gets never duplicate
-or lose data. The changelog calls the same fault in docs/recipes.md mended.
+or lose data. The changelog calls the same fault in its shorter recipe mended.
 """
 
 import os

@@ -316,7 +316,7 @@ def import_over_old_receipts(lab: Lab, data: bytes) -> tuple[Outcome, Cluster]:
 
 
 def test_import_cannot_be_repeated_after_upgrade(lab: Lab) -> None:
-    """It changes nothing, and the way out that docs/upgrading.md gives works."""
+    """It changes nothing, and the way out that the changelog gives works."""
     imported, cluster = import_over_old_receipts(lab, b"saved")
     assert (imported.code, cluster.steps()) == (1, [1])
     assert "rewind" in imported.err

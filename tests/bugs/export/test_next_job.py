@@ -74,7 +74,7 @@ def test_next_job_analysis_ends_early(lab: Lab) -> None:
     """In the manual's chain of jobs, the second analysis reads what the second model puts."""
     shell("hostname localhost")
     manual = (ROOT / "docs" / "slurm.md").read_text()
-    recipe = re.findall(r"^```sh\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)[0]
+    recipe = re.findall(r"^```sh\n(.*?)^```", manual, re.MULTILINE | re.DOTALL)[1]
     # The three nodes share this host's memory.
     write_program("job", recipe.replace("sluice node", "sluice node --memory 64MiB"))
     write_program("srun", SRUN)

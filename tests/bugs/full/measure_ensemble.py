@@ -1,4 +1,4 @@
-"""Prints the figures of docs/ensembles.md, over capped links. No suite runs it.
+"""Prints the figures of journal/older-figures.md, over capped links. No suite runs it.
 
 OPTIONS="--steps 4" tests/bugs/run.sh tests/bugs/full/measure_ensemble.py -s
 """

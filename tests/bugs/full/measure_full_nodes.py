@@ -1,4 +1,4 @@
-"""Prints the figures of docs/full-nodes.md. It needs up to 100 GiB, so no suite runs it.
+"""Prints the figures of journal/older-figures.md. It needs up to 100 GiB, so no suite runs it.
 
 tests/bugs/run.sh tests/bugs/full/measure_full_nodes.py -s -k restart | grep ^=
 """

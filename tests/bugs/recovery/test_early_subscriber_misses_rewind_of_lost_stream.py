@@ -2,7 +2,7 @@
 
 Promise: while a cluster may lack streams, an unknown stream whose writers begin after a rewind
 gives "`rewound` once for each consumer, since its group may have read the discarded steps"
-(docs/internals/recovery.md).
+(journal/rules/recovery.md).
 
 Trigger: the stream is lost whole, in an accepted loss or by `--discard-on-exit`. The next job
 starts its analysis, which subscribes, before it rewinds for the model. The analysis gets steps that

@@ -2,7 +2,7 @@
 empty memory for as long as those steps are kept.
 
 Promise: an estimated window ends when its producers are lost and have left steps behind
-(docs/internals/room.md), and members can die without affecting others (docs/ensembles.md).
+(journal/rules/room.md), and members can die without affecting others (docs/ensembles.md).
 Trigger: ten members, one after another, each put a step and crash. Then a model starts that keeps
 two steps open, whether or not it declares that.
 Cause: `HasEnded` in src/core/windows/window.cpp lets a crashed stream keep its floor, and one that

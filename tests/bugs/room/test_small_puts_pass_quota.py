@@ -3,7 +3,7 @@
 Trigger: a step of 19 MiB in puts of 32 KiB, with no `puts_per_rank`, under a cap of 30 MiB. The
 stream takes 38 MiB.
 Cause: a step is priced as if it had large puts, and one that has room is finished whatever its
-quota (docs/internals/room.md).
+quota (journal/rules/room.md).
 """
 
 from lab import KIB, MIB, Lab, declaration, error_of, expect, filled

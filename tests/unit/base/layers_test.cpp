@@ -1,4 +1,4 @@
-// The folders of src/core, src/transfer and src/client are layers. docs/architecture.md describes
+// The folders of src/core, src/transfer and src/client are layers. src/README.md describes
 // them.
 #include <gtest/gtest.h>
 

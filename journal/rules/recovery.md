@@ -1,6 +1,6 @@
 # Recovery in detail
 
-Read this if you work on recovery, or need the exact rule behind something that [Recovery](../recovery.md) describes.
+Read this if you work on recovery, or need the exact rule behind something that [Recovery](../../docs/recovery.md) describes.
 
 ## Repair
 
@@ -9,7 +9,7 @@ flash. `sluice remove` uses the same test to judge whether the other nodes cover
 
 | Case | What happens |
 |---|---|
-| A node restarts | Before it counts as protecting, it [verifies its memory](../full-nodes.md#restarting) and reads all of its flash. It does so in the background, starting from the step that readers ask for |
+| A node restarts | Before it counts as protecting, it [verifies its memory](nodes.md#restarting) and reads all of its flash. It does so in the background, starting from the step that readers ask for |
 | A node is declared dead | The others rebuild its fragments in a failure domain outside the stripe. From 4 domains up, or 5 with two parities, new stripes leave one domain out for that purpose |
 | Two domains are up, with two parities that cover one loss | Puts go on, with two of their three copies in one domain. One of those moves when a third domain is up |
 | Steps are on flash | They [stay there](flash.md#when-fragments-move). Steps in memory are repaired first. Rebuilding a fragment reads its whole stripe, and those reads go ahead of consumers' |
@@ -78,7 +78,7 @@ was restored from a backup, if they start with no later folder in reach.
 
 ## Streams that the cluster does not know
 
-While a cluster [may lack whole streams](../recovery.md#streams-that-are-lost-whole), it answers for an unknown stream
+While a cluster [may lack whole streams](../../docs/recovery.md#streams-that-are-lost-whole), it answers for an unknown stream
 as follows:
 
 | The stream's writers | What its readers get |
@@ -96,7 +96,7 @@ within about 2 s of a call that waits for the disks. The following wait until th
 domain than the parity:
 
 - opening the first writer of a stream that is new or closed, and the first put to such a stream if it has no writer
-- making, changing or ending a [subscription](../subscriptions.md) or a quota
+- making, changing or ending a [subscription](../../docs/subscriptions.md) or a quota
 - a rewind or a retirement, and a consumer's confirmation of a rewind or a loss. The stream's releases and new readers
   wait for these too
 - evicting a step or showing its bytes on flash in `sluice status`, and releasing or aborting a step that was sent to

@@ -1,6 +1,6 @@
 # Calls in detail
 
-Read this if you work on the client or the ledger, or meet a case that [Rules and errors](../model.md) leaves open. It
+Read this if you work on the client or the ledger, or meet a case that [Rules and errors](../../docs/model.md) leaves open. It
 covers calls that race, fail halfway, or concern a stream's distant past.
 
 ## Opens that fail
@@ -59,7 +59,7 @@ step. A client cannot tell which of its threads wait for each other, so one that
 whose thread has stopped.
 
 Sluice aborts an unfinished step by itself only when nobody can want it. All of these must hold: its only remaining
-consumers may [skip](../subscriptions.md#skipping), a later step exists, and a missing rank is putting a later step or
+consumers may [skip](../../docs/subscriptions.md#skipping), a later step exists, and a missing rank is putting a later step or
 has completed one.
 
 If every consumer releases a step while it is being filled, it is freed once it is complete.

@@ -1,7 +1,7 @@
 # Catalogs
 
-Read this if you work on how the records of a [deep backlog](../deep-backlogs.md) leave the ledger and come back.
-[The journal](../../journal/catalogs.md) has the reasons.
+Read this if you work on how the records of a [deep backlog](../../docs/limits.md#the-ledgers-memory) leave the ledger and come back.
+[The journal](../catalogs.md) has the reasons.
 
 While a step's catalog is away, the ledger keeps a summary with what it needs for decisions, such as the step's pins,
 its releases and each node's share of its bytes. Once the ledger is a quarter full, it borrows from the arenas for those
@@ -58,7 +58,7 @@ only when they differ, or when a node has died or is leaving.
 | A holder is silent | The next one sends its page after about 0.3 s |
 | A copy is damaged | The node repairs it from its other copy when it starts, serves the page or checks it. If both copies are bad, the catalog is written anew |
 | A copy on disk is gone, and cannot be written again | The cluster is not protected. The step is not durable unless each page is on one more disk than the parity |
-| Every host reboots | The pages are read from disk, so [durable steps](../flash.md#durable-steps) are kept |
+| Every host reboots | The pages are read from disk, so [durable steps](../../docs/flash.md#durable-steps) are kept |
 | Every holder of a page is down | Calls for that step get `unavailable`, which names the nodes |
 | Every holder has lost both copies, or is removed | The whole step is `lost`, and opening it fails with `data_lost`. Release it by its number to go on |
 

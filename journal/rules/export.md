@@ -1,6 +1,6 @@
 # Export and import in detail
 
-Read this if you work on [export and import](../export.md), or if one of them refuses a folder or leaves out a step for
+Read this if you work on [export and import](../../docs/export.md), or if one of them refuses a folder or leaves out a step for
 a reason that the manual does not give.
 
 ## A stream's record
@@ -9,7 +9,7 @@ An export saves each stream's record. That has its attempts, the step numbers th
 ended, its groups and how far each has read, and its subscriptions and retirements. It also says whether the stream is
 closed, which lost steps nothing has replaced, and which consumers have yet to be told of a rewind or a loss.
 
-A [dormant stream](../limits.md#what-a-stream-remembers) is saved under the hash of its name, which is all that the
+A [dormant stream](../../docs/limits.md#what-a-stream-remembers) is saved under the hash of its name, which is all that the
 cluster has. An import brings those last, and they stay dormant.
 
 After a loss, an export exits with 6 until the stream is rewound to the lost step, or all of its consumers have been
@@ -59,9 +59,9 @@ that had released them before the export.
 
 A step that the cluster already has is read from the cluster, as a check, and its files are not read. If the check
 fails, the import exits with 6, or with 75 while the missing nodes may return. The step then needs
-[restoring](../export.md#restoring-steps).
+[restoring](../../docs/recovery.md#restoring-steps).
 
-A cluster that [may have lost whole streams](../recovery.md#streams-that-are-lost-whole) may have had later steps than
+A cluster that [may have lost whole streams](../../docs/recovery.md#streams-that-are-lost-whole) may have had later steps than
 the export, and so may a stream that a salvage has put in doubt. So its consumers get `data_lost`, unless the model goes on with the very next step, or rewinds to it or
 before. Numbers that the disks show the stream to have skipped do not count, and nor do steps that the folder shows
 to have been released before the loss. If no stream is missing, run `sluice forget` before the import.

@@ -1,12 +1,12 @@
 # Flash in detail
 
-Read this if you work on spilling or repair, or need the exact rule behind something that [Flash](../flash.md)
+Read this if you work on spilling or repair, or need the exact rule behind something that [Flash](../../docs/flash.md)
 describes.
 
 ## When slow flash is used
 
 If flash gives a step back faster than the model makes one, steps go there as fast as it takes them. If it is slower,
-puts wait for the readers instead, for [reasons that the journal gives](../../journal/eviction-debt.md). Flash of any
+puts wait for the readers instead, for [reasons that the journal gives](../eviction-debt.md). Flash of any
 speed is still used in these cases:
 
 - Puts have been held for 3 s less than their timeout, or for 60 s.
@@ -37,7 +37,7 @@ a fragment only once the new holder has synced one, and the ledger on disk recor
 | Is dead | It is rebuilt in memory at once, preferably by a node with flash for it, and spilled if there is room. Until then it does not count among the step's bytes on flash |
 | Is dead, and is drained | It must reach flash before the drain ends, since the dead node may have the only copy there. If the new holder lacks flash, the drain is refused. `sluice remove` abandons that copy |
 | Has returned, and is drained | The same holds for a copy that it could not take back |
-| Returns with a new disk | It is rebuilt in memory, and counts among the step's bytes on flash once the node has written all of its part. In a large cluster it [may move](../full-nodes.md#returning-empty), as in a drain |
+| Returns with a new disk | It is rebuilt in memory, and counts among the step's bytes on flash once the node has written all of its part. In a large cluster it [may move](nodes.md#returning-empty), as in a drain |
 | Lacks part of a step, and can read none of that step from its flash, which takes no writes | It moves as if the holder were dead, while the holder rebuilds what fits in its own memory |
 | Lacks part of a step, and has had no memory for it for 8 s | It moves as in a drain, or as from a dead node if the holder has none of the step on flash |
 | Was dead, or its device was, and returns | It is taken back, if its new holder has yet to write it to flash |

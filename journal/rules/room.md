@@ -1,7 +1,7 @@
 # Room in detail
 
-Read this if you work on admission, or need to explain a wait that [Room for steps](../admission.md) does not.
-[The journal](../../journal/windows.md) has the reasons for the rule.
+Read this if you work on admission, or need to explain a wait that [Room for steps](../../docs/admission.md) does not.
+[The journal](../windows.md) has the reasons for the rule.
 
 ## How a window is estimated
 
@@ -10,7 +10,7 @@ stream's first step is admitted. Without a declaration, the window follows what 
 
 - A step is assumed to be like the one that was declared last, and to come in as many puts as the last step of its size.
 - The window has one step more than are open, and as many as one consumer has had open before, up to 64.
-- It has one more for each subscriber with a [`max_lag`](../subscriptions.md#skipping). So does a declared window.
+- It has one more for each subscriber with a [`max_lag`](../../docs/subscriptions.md#skipping). So does a declared window.
 - If a step's number was skipped, or the stream does not start at 0, it has one more in case that number still comes.
 - Each stream that has a writer or a reader, but no step yet, is assumed to have steps like those of the backlog that is
   asking for room.
@@ -33,7 +33,7 @@ out, and its stream's later steps wait behind it. Abort a step that you skip.
 
 ## What a needed step takes
 
-A [needed step](../admission.md#the-rule) that the rule does not admit goes through this list, and stops when it fits:
+A [needed step](../../docs/admission.md#the-rule) that the rule does not admit goes through this list, and stops when it fits:
 
 1. Steps that are on flash leave memory.
 2. It does without its forecast of small puts, and then without its margin for the loss of a host. Without that margin,
@@ -67,7 +67,7 @@ A step that has room is finished even if undeclared puts of a few KiB take it pa
 may pass the cap too, if a join or a drain has narrowed its stripes since the quota accepted a step of that size.
 
 A quota's cap on memory also counts what the ledger
-[borrows for a backlog's records](../deep-backlogs.md#backlogs-of-small-steps), on all nodes together. Records never go
+[borrows for a backlog's records](../../docs/limits.md#the-ledgers-memory), on all nodes together. Records never go
 to flash, so a backlog of small steps waits once they fill the cap. They hold up no step that is in a window. The ledger
 borrows in lumps, so the use can pass the cap.
 
@@ -110,9 +110,9 @@ steps will add. Otherwise it exits with an error.
 | Readers' pins, at about 130 bytes each | They are records, and may borrow like the others. The smallest nodes hold 16,000 even with a full ledger and no loan | An open waits, and then gets `backpressure` |
 | Requests over 8 KiB, such as a long declaration or list of boxes | 256 KiB at once, or one request, and 1/4,096 of the arena | They take turns |
 | Replies with a declaration of over a few KiB | 2 MiB at once, and 1/2,048 of the arena | They take turns |
-| Connections, at about 1.5 KiB each | See [the limit on clients](../limits.md#clusters) | Idle data connections are closed, and new clients try other nodes |
+| Connections, at about 1.5 KiB each | See [the limit on clients](../../docs/limits.md#clusters) | Idle data connections are closed, and new clients try other nodes |
 | Data threads, at about 85 KiB each | 64 | |
-| Threads that [unpack](../packing.md#reading) at once, at 264 KiB each | 12 | They take turns |
+| Threads that [unpack](../../docs/precision.md#packing) at once, at 264 KiB each | 12 | They take turns |
 
 If a client stops in the middle of such a request or reply while others need the room, the node disconnects it after 2
 s. It also disconnects the other clients of that host that have been silent for 1 s. They connect again by themselves.

@@ -1,8 +1,8 @@
 # Folders and mounts
 
 Read this if you work on how a node finds its data, or if a node waits for a folder and
-[Running on a cluster](../cluster.md#devices-that-are-mounted-late) does not say why.
-[The journal](../../journal/folders-and-mounts.md) has the reasons.
+[Running on a cluster](../../docs/cluster.md#devices-that-are-mounted-late) does not say why.
+[The journal](../folders-and-mounts.md) has the reasons.
 
 ## Following mounts
 
@@ -40,7 +40,7 @@ Without its state folder, a node learns its mount points from `cluster.node-ID`,
 the cluster file. If it could not write that copy, it starts as an empty node beneath the mount point, and changes to
 its true folder once that is mounted. It leaves `forwarding.json` in the covered folder, which tells a later start to
 wait. If all nodes start in that way, they cannot tell whether the cluster is new, and
-[wait](../recovery.md#founding-anew).
+[wait](../../docs/recovery.md#founding-anew).
 
 A node that has fragments but lacks its state folder joins only the founding that it has noted, or one that has accepted
 its loss.
@@ -60,7 +60,7 @@ Flash that is missing from the state folder itself counts as deleted. If it was 
 
 ## Refusing to start
 
-[The manual](../cluster.md#data-that-is-not-where-it-was) lists when a node refuses to start. There are two refinements.
+[The manual](../../docs/cluster.md#devices-that-are-mounted-late) lists when a node refuses to start. There are two refinements.
 A node with `--dir` that last ran on another host always refuses while no node of its cluster answers, since it may
 belong to another job. A node whose state folder has no record does not refuse if its memory was last used from this
 very path.
