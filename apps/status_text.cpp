@@ -104,6 +104,15 @@ std::string Holdups(const ClusterStatus& status) {
       text += fmt::format("Stream {} may have lost steps from {} on: `sluice rewind` it.\n",
                           Quoted(stream.name), *stream.lost_from);
     }
+    for (const SubscriptionStatus& group : stream.subscriptions) {
+      const std::vector<Step>& steps = group.set_aside;
+      if (steps.empty()) continue;
+      text += fmt::format(
+          "The workers of {} have set step {} of {} aside{}: start one with wider limits, or "
+          "release it.\n",
+          Quoted(group.group), steps.front(), Quoted(stream.name),
+          steps.size() > 1 ? fmt::format(", and {} more", steps.size() - 1) : "");
+    }
     if (stream.lost_producers.empty()) continue;
     text += fmt::format("Stream {} has lost {}.\n", Quoted(stream.name),
                         NameProducers(stream.lost_producers, stream.lost_count));
@@ -252,7 +261,8 @@ std::string BufferTable(const std::vector<BufferStatus>& buffers) {
 std::string SubscriptionTable(const std::vector<StreamStatus>& streams) {
   std::vector<Row> rows;
   for (const StreamStatus& stream : streams) {
-    for (const auto& [group, terms, first_step, held, skipped, workers] : stream.subscriptions) {
+    for (const auto& [group, terms, first_step, held, skipped, workers, set_aside] :
+         stream.subscriptions) {
       rows.push_back(
           {Escaped(stream.name), Escaped(group), workers ? "workers" : std::to_string(terms.ranks),
            std::to_string(first_step), std::to_string(terms.every),

@@ -7,7 +7,9 @@
 #include <cerrno>
 #include <csignal>
 #include <map>
+#include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/text.h"
@@ -36,26 +38,48 @@ std::vector<std::string> EnvironmentWith(const std::map<std::string, std::string
   return all;
 }
 
-// The command ends with this process, whose step then goes to another worker.
-Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> environment) {
+// Gives its wait status, or none if it was killed at the limit, with all that it has started.
+Result<std::optional<int>> Await(pid_t child, std::optional<Timeout> limit) {
+  const pid_t all = limit ? -child : child;
+  const auto began = std::chrono::steady_clock::now();
+  bool told = false;
+  bool killed = false;
+  for (int ending = 0;;) {
+    const bool polls = limit && !killed;
+    const pid_t ended = ::waitpid(child, &ending, polls ? WNOHANG : 0);
+    if (ended == child) return killed ? std::nullopt : std::optional(ending);
+    if (ended < 0 && errno != EINTR) return Fail(Code::kSystem, "cannot wait for the command");
+    if (launch::Interrupted() && !std::exchange(told, true)) ::kill(all, SIGTERM);
+    if (!polls) continue;
+    const auto spent = std::chrono::floor<Timeout>(std::chrono::steady_clock::now() - began);
+    killed = spent >= *limit;
+    if (killed) ::kill(all, SIGKILL);
+    std::this_thread::sleep_for(std::clamp<Timeout>(spent / 16, 1ms, 50ms));
+  }
+}
+
+// The command ends with this process, whose step then goes to another worker. kNotYet says that it
+// passed the limit.
+Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> environment,
+                   std::optional<Timeout> limit) {
   const std::vector<char*> arguments = PointersTo(command);
   const std::vector<char*> variables = PointersTo(environment);
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return Fail(Code::kSystem, "cannot start a process for {}", Quoted(command[0]));
+  if (limit) ::setpgid(child, child);  // In both, since either may run first.
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     std::signal(SIGXFSZ, SIG_DFL);
     if (::getppid() == parent) ::execvpe(arguments[0], arguments.data(), variables.data());
     ::_exit(kCannotRun);
   }
-  int ending = 0;
-  for (bool told = false; ::waitpid(child, &ending, 0) < 0;) {
-    if (errno != EINTR) return Fail(Code::kSystem, "cannot wait for {}", Quoted(command[0]));
-    if (launch::Interrupted() && !std::exchange(told, true)) ::kill(child, SIGTERM);
-  }
+  const Result<std::optional<int>> awaited = Await(child, limit);
+  if (!awaited) return Fail(awaited.error());
   // It may have exited with 0 because it was told to stop.
   if (launch::Interrupted()) return Fail(Code::kCancelled, "{} was stopped", Quoted(command[0]));
+  if (!*awaited) return Fail(Code::kNotYet, "{} passed the time limit", Quoted(command[0]));
+  const int ending = **awaited;
   if (WIFSIGNALED(ending)) {
     return Fail(Code::kSystem, "{} died of signal {}", Quoted(command[0]), WTERMSIG(ending));
   }
@@ -76,13 +100,19 @@ class Work {
             "After --, what to run for each step. It finds the step in $SLUICE_STEP, and "
             "exits with 0 to have it released"))
         ->required();
+    AddDuration(app, "--time-limit", options_.time_limit,
+                "Kill a command that runs for so long. Its step is set aside, unless "
+                "--max-deliveries allows another");
+    app.add_option("--max-deliveries", options_.max_deliveries,
+                   "Go on after a command fails, and set a step aside after so many tries")
+        ->transform(Number(1, UINT32_MAX));
     connection_.Define(app);
   }
 
   Status Run() {
     const Result<Client> client = connection_.Connect();
     if (!client) return Fail(client.error());
-    const Result<Reader> worker = client->OpenWorker(stream_, group_, {}, connection_.Rest());
+    const Result<Reader> worker = client->OpenWorker(stream_, group_, options_, connection_.Rest());
     if (!worker) return Fail(worker.error());
     for (;;) {
       const Result<OpenStep> step = worker->Next(connection_.Patience());
@@ -99,18 +129,27 @@ class Work {
  private:
   Status WorkOn(const Client& client, const OpenStep& step) {
     SaySkipped(step.skipped());
-    const Status ran = RunToItsEnd(
-        command_, EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
-                                   {"SLUICE_STREAM", stream_},
-                                   {"SLUICE_STEP", std::to_string(step.step())},
-                                   {"SLUICE_STEP_ATTEMPT", std::to_string(step.attempt())},
-                                   {"SLUICE_DELIVERY", std::to_string(step.delivery())}}));
+    const Status ran =
+        RunToItsEnd(command_,
+                    EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
+                                     {"SLUICE_STREAM", stream_},
+                                     {"SLUICE_STEP", std::to_string(step.step())},
+                                     {"SLUICE_STEP_ATTEMPT", std::to_string(step.attempt())},
+                                     {"SLUICE_DELIVERY", std::to_string(step.delivery())}}),
+                    options_.time_limit);
     if (!ran) {
       std::ignore = step.Unpin(connection_.Rest());
       if (!launch::Interrupted() &&
           client::ArchiveCalls(client).RewoundSince(step, connection_.Patience()).value_or(false)) {
         // That may be why it failed, and the next call tells of it.
         Say("sluice: " + ran.error().message);
+        return {};
+      }
+      const std::optional<std::uint32_t> most = options_.max_deliveries;
+      if (!launch::Interrupted() && (most || ran.error().code == Code::kNotYet)) {
+        Say(fmt::format("sluice: {}, so step {} of {} is {}", ran.error().message, step.step(),
+                        Quoted(stream_),
+                        step.delivery() < most.value_or(1) ? "to be tried again" : "set aside"));
         return {};
       }
       return Fail(ran.error().code, "{}, so step {} of {} is left for another worker",
@@ -127,6 +166,7 @@ class Work {
   std::string stream_;
   std::string group_;
   std::vector<std::string> command_;
+  WorkerOptions options_;
 };
 
 }  // namespace

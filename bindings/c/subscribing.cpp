@@ -84,9 +84,19 @@ sluice_code sluice_reader_skipped(const sluice_reader* reader, int64_t timeout_m
 
 sluice_code sluice_open_worker(const sluice_client* client, const char* stream, const char* group,
                                bool stand_by, int64_t timeout_ms, sluice_reader** worker) {
+  return sluice_open_limited_worker(client, stream, group, stand_by, 0, 0, timeout_ms, worker);
+}
+
+sluice_code sluice_open_limited_worker(const sluice_client* client, const char* stream,
+                                       const char* group, bool stand_by, int64_t time_limit_ms,
+                                       uint32_t max_deliveries, int64_t timeout_ms,
+                                       sluice_reader** worker) {
   return Create(worker, [&] {
+    sluice::WorkerOptions options{stand_by};
+    if (time_limit_ms != 0) options.time_limit = sluice::Timeout(time_limit_ms);
+    if (max_deliveries != 0) options.max_deliveries = max_deliveries;
     return Required(client, "client")
-        ->client.OpenWorker(Required(stream, "stream"), Required(group, "group"), {stand_by},
+        ->client.OpenWorker(Required(stream, "stream"), Required(group, "group"), options,
                             ToTimeout(timeout_ms));
   });
 }

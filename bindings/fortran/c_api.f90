@@ -220,13 +220,15 @@ module sluice_c_api
       integer(c_int32_t), value :: rank, ranks
       type(c_ptr), intent(out) :: reader
     end function
-    integer(c_int) function c_open_worker(client, stream, group, stand_by, timeout, worker) &
-        bind(c, name="sluice_open_worker")
+    integer(c_int) function c_open_worker(client, stream, group, stand_by, time_limit, &
+                                          max_deliveries, timeout, worker) &
+        bind(c, name="sluice_open_limited_worker")
       import
       type(c_ptr), value :: client
       character(c_char), intent(in) :: stream(*), group(*)
       logical(c_bool), value :: stand_by
-      integer(c_int64_t), value :: timeout
+      integer(c_int64_t), value :: time_limit, timeout
+      integer(c_int32_t), value :: max_deliveries
       type(c_ptr), intent(out) :: worker
     end function
     integer(c_int) function c_next_of_any(client, readers, count, timeout, which, step) &

@@ -271,6 +271,12 @@ struct WorkerOptions {
   // Its stream ends only once the other workers have released their steps, so that it can take over
   // if one of them dies.
   bool stand_by = true;
+  // It drops a step that it has had for so long, even if its program hangs. Gets then fail with
+  // kConflict. The step is set aside, unless `max_deliveries` allows another.
+  std::optional<Timeout> time_limit{};
+  // A step that has been handed out so often is set aside. Until then, this worker may also be
+  // given again one that it has dropped itself.
+  std::optional<std::uint32_t> max_deliveries{};
 };
 
 // What came first to any of several readers.
@@ -343,6 +349,8 @@ class SLUICE_API Client {
   // the step, another takes that, and this one's gets and release then fail with kConflict.
   // A get may also find the step freed, and fail with kAlreadyFreed.
   // It subscribes the group, unless that has subscribed already, with one rank.
+  // A step that is set aside stays, for a worker with wider limits. Status lists it, and Next gives
+  // kConflict, with its number, in place of kEndOfStream.
   [[nodiscard]] Result<Reader> OpenWorker(std::string_view stream, std::string_view group,
                                           const WorkerOptions& options = {},
                                           Timeout timeout = kDefaultTimeout) const;

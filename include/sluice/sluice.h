@@ -481,6 +481,13 @@ sluice_code sluice_reader_skipped(const sluice_reader* reader, int64_t timeout_m
 // SLUICE_CONFLICT. With `stand_by`, its stream ends only once the others have released their steps.
 sluice_code sluice_open_worker(const sluice_client* client, const char* stream, const char* group,
                                bool stand_by, int64_t timeout_ms, sluice_reader** worker);
+// The same with limits, of which 0 is none. It drops a step that it has had for `time_limit_ms`. A
+// step is set aside after `max_deliveries`, or without that after one overrun. It stays for a
+// worker with wider limits, and sluice_next gives SLUICE_CONFLICT in place of the stream's end.
+sluice_code sluice_open_limited_worker(const sluice_client* client, const char* stream,
+                                       const char* group, bool stand_by, int64_t time_limit_ms,
+                                       uint32_t max_deliveries, int64_t timeout_ms,
+                                       sluice_reader** worker);
 // 1, and one more for each worker of the group that may have had the step before.
 uint32_t sluice_step_delivery(const sluice_step* step);
 // The sluice_next of whichever of the client's readers has a step, or an error, first. `*which` is

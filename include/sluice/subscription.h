@@ -44,6 +44,7 @@ struct SubscriptionStatus {
   std::uint64_t held_steps = 0;     // That the group has yet to release.
   std::uint64_t skipped_steps = 0;  // Since it joined.
   bool workers = false;             // See Client::OpenWorker.
+  std::vector<Step> set_aside{};    // Held steps that have reached their last worker's limits.
 };
 
 }  // namespace sluice

@@ -344,8 +344,14 @@ Result<Reader> Client::OpenReader(std::string_view stream, std::string_view grou
 
 Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view group,
                                   const WorkerOptions& options, Timeout timeout) const {
+  if (options.time_limit.value_or(kForever) <= Timeout() || options.max_deliveries == 0U) {
+    return Fail(Code::kInvalidArgument,
+                "a worker's time_limit and max_deliveries must be above 0, or left out");
+  }
   Result<Reader> worker = OpenReader(stream, group, 0);
   if (!worker) return worker;
+  worker->handle_->state->limits = {options.time_limit.value_or(Timeout()),
+                                    options.max_deliveries.value_or(0)};
   worker->handle_->state->role =
       options.stand_by ? wire::ReaderRole::kWorker : wire::ReaderRole::kHastyWorker;
   worker->handle_->state->ranks = 1;  // Workers share one rank.

@@ -10,6 +10,12 @@ namespace sluice::core {
 
 // A call that moves between gateways pins again under a higher `serial`, so that the gateway it
 // left cannot take the new pin away.
+// What a worker allows a step. 0 is no limit. See core/steps/workers.h.
+struct WorkerLimits {
+  Timeout time{};
+  std::uint32_t deliveries = 0;
+};
+
 struct Pin {
   Step step = 0;
   Consumer consumer;
@@ -21,11 +27,13 @@ struct Pin {
   bool early = false;             // Its step may be undeclared. See core/streams/early_pins.h.
   NodeId gateway = kNoNode;       // Where the reader waits, if it expects few bytes.
   LogIndex held_at = 0;           // For a get: when its open is last known to have had the step.
+  WorkerLimits limits{};          // If it `takes`.
 };
 struct Unpin {
   Pin pin;
   bool unseen = false;  // The program never had the step.
   bool of_script = false;
+  bool overran = false;  // A worker's time limit has passed.
 };
 // Ends the pins of an open that failed, and refuses any that it has yet to make. Its caller may not
 // know which step they are on.

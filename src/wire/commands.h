@@ -97,6 +97,7 @@ struct Pin {
 struct Unpin {
   Pin pin;
   bool of_script = false;
+  bool overran = false;
 };
 struct WithdrawPins {
   core::Consumer consumer;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/plan.h"
+#include "protocol/read_commands.h"
 #include "wire/commands.h"
 
 namespace sluice::wire {
@@ -41,6 +42,7 @@ struct Open {
   std::set<Step> dropped{};     // Those of a worker's `next_after` that it has let go of.
   Timeout dropped_for{};        // Since it last did so.
   std::uint64_t gaps_told = 0;  // As in the Outcome that came with `lost_from`.
+  core::WorkerLimits limits{};
 };
 // For so long a client's gets rely on what came with an open. Then one more round trip is nothing.
 inline constexpr Duration kForeseenLasts = 20ms;

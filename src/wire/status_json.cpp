@@ -68,7 +68,8 @@ Json SubscriptionJson(const SubscriptionStatus& status) {
           {"first_step", status.first_step},
           {"held_steps", status.held_steps},
           {"skipped_steps", status.skipped_steps},
-          {"workers", status.workers}};
+          {"workers", status.workers},
+          {"set_aside", status.set_aside}};
 }
 
 Json StreamJson(const StreamStatus& stream) {

@@ -27,6 +27,10 @@ Script Worker::Join() {
   if (caller().Expect(first)) first_ = *first;
   reader_ = std::make_shared<client::ReaderState>(client::ReaderState{
       .stream = stream().name, .consumer = {"pool"}, .role = wire::ReaderRole::kWorker});
+  // Some lose steps to their time limit, and try their own again. None is set aside.
+  if (stream().steps % 2 == 1) {
+    reader_->limits = {std::chrono::ceil<Timeout>(stream().consumer_pace), UINT32_MAX};
+  }
   co_return {};
 }
 
@@ -44,7 +48,7 @@ io::Coroutine<bool> Worker::TakeStep() {
     }
     session().Abandon(**open);
     // A reader is not given a step again that it has dropped.
-    if (!reader_->opened.empty()) reader_.reset();
+    if (reader_->limits.deliveries == 0 && !reader_->opened.empty()) reader_.reset();
     co_return false;
   }
   session().NoteTaken(*reader_, open.error());
@@ -82,6 +86,7 @@ Script Worker::WorkOn(StepPtr open) {
   if (rng().Percent(10)) co_return {};
   if (rng().Percent(20)) session().Abandon(*open);
   co_await caller().Sleep(rng().Between(0s, 2 * stream().consumer_pace));
+  if (open->overran) stage().report.Count("reached: worker's time limit", address());
 
   std::vector<Tile> tiles = TilesToGet(stream(), Named(step), rng());
   std::vector<Target> pieces;

@@ -268,9 +268,15 @@ void BindClient(const py::module_& module) {
                           ToText(group, "a group"), ToUint32(rank, "a rank"), options);
            })
       .def("open_worker",
-           [](const Client& self, Arg stream, Arg group, bool stand_by, Arg timeout) {
+           [](const Client& self, Arg stream, Arg group, bool stand_by, Arg time_limit,
+              Arg max_deliveries, Arg timeout) {
+             WorkerOptions options{stand_by};
+             if (!time_limit.is_none()) options.time_limit = ToTimeout(time_limit);
+             if (!max_deliveries.is_none()) {
+               options.max_deliveries = ToUint32(max_deliveries, "max_deliveries");
+             }
              return Await(&Client::OpenWorker, self, ToText(stream, "a stream"),
-                          ToText(group, "a group"), WorkerOptions{stand_by}, ToTimeout(timeout));
+                          ToText(group, "a group"), options, ToTimeout(timeout));
            })
       .def("next_of_any", &NextOfAny)
       .def("open_observer",

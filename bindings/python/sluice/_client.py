@@ -143,6 +143,8 @@ class Client:
         group: str,
         *,
         stand_by: bool | None = None,
+        time_limit: float | None = None,
+        max_deliveries: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> Worker:
         """Joins a group of workers, which it subscribes if need be. Each step goes to one of them.
@@ -150,9 +152,15 @@ class Client:
         If that one dies or drops the step, another takes it, and the first one's release raises
         ConflictError. With `stand_by`, the stream ends only once the others have released their
         steps. That is the default, except in a process of PyTorch's DataLoader.
+
+        It drops a step that it has had for `time_limit` seconds. A step is set aside after
+        `max_deliveries`, or without that after one overrun. It stays for a worker with wider
+        limits, and ConflictError comes in place of the stream's end.
         """
         stands_by = not _is_in_a_data_loader() if stand_by is None else bool(stand_by)
-        native = self._handle.get().open_worker(stream, group, stands_by, DEFAULT_TIMEOUT)
+        native = self._handle.get().open_worker(
+            stream, group, stands_by, time_limit, max_deliveries, DEFAULT_TIMEOUT
+        )
         handle = Handle(native, f"worker of group {group} of stream '{stream}'")
         return Worker(handle, Origin(*self._cluster, stream), timeout)
 

@@ -108,7 +108,14 @@ class Client:
     ) -> Writer: ...
     def open_reader(self, stream: str, group: str, rank: int, ranks: int | None, /) -> Reader: ...
     def open_worker(
-        self, stream: str, group: str, stand_by: bool, timeout: float | None, /
+        self,
+        stream: str,
+        group: str,
+        stand_by: bool,
+        time_limit: float | None,
+        max_deliveries: int | None,
+        timeout: float | None,
+        /,
     ) -> Reader: ...
     def next_of_any(
         self, readers: list[Reader], chosen: list[int], timeout: float | None, /

@@ -131,6 +131,7 @@ class SubscriptionStatus:
     held_steps: int
     skipped_steps: int
     workers: bool
+    set_aside: list[int]
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -184,3 +185,83 @@ def test_the_command_tells_of_the_rewind_that_made_its_script_fail(
     done = subprocess.run([*words, script], capture_output=True, text=True, check=False)
     assert done.returncode == 5, done.stderr
     assert "left for another worker" not in done.stderr
+
+
+def set_aside(client: sluice.Client, stream: str) -> list[int]:
+    (shown,) = next(s for s in client.status().streams if s.name == stream).subscriptions
+    return shown.set_aside
+
+
+def test_a_step_that_keeps_failing_is_set_aside(client: sluice.Client, stream: str) -> None:
+    worker, seen = client.worker(stream, "analysis", max_deliveries=3), []
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3))
+    for _ in range(5):
+        step = worker.next()
+        seen.append((step.number, step.delivery))
+        (step.unpin if step.number == 1 else step.release)()
+    assert seen == [(0, 1), (1, 1), (1, 2), (1, 3), (2, 1)]
+    for told in (worker, client.worker(stream, "analysis", max_deliveries=3)):
+        with pytest.raises(errors.ConflictError, match="aside: delivery 3") as caught:
+            told.next()
+        assert caught.value.step == 1
+    assert set_aside(client, stream) == held_steps(client, stream) == [1]
+    step = client.worker(stream, "analysis", max_deliveries=4).next()
+    assert (step.number, step.delivery, set_aside(client, stream)) == (1, 4, [])
+
+
+def test_a_hung_workers_step_is_set_aside(client: sluice.Client, stream: str) -> None:
+    hung = client.worker(stream, "analysis", time_limit=0.1)
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    step = hung.next()
+    with pytest.raises(errors.ConflictError, match="passed the time limit"):
+        client.worker(stream, "analysis", time_limit=0.1).next()
+    with pytest.raises(errors.ConflictError, match="its time limit"):
+        step["n"].read()
+    assert set_aside(client, stream) == [0]
+    step.release()  # Nobody else has taken it.
+    assert list(hung) == held_steps(client, stream) == []
+
+
+def test_a_hung_workers_step_goes_to_another(client: sluice.Client, stream: str) -> None:
+    hung = client.worker(stream, "analysis", time_limit=0.1, max_deliveries=2)
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    step = hung.next()
+    again = client.worker(stream, "analysis", time_limit=WAIT, max_deliveries=2).next()
+    assert (again.number, again.delivery) == (0, 2)
+    with pytest.raises(errors.ConflictError, match="another worker"):
+        step.release()
+    again.release()
+
+
+@pytest.mark.parametrize("limit", ["time_limit", "max_deliveries"])
+def test_a_limit_of_0_is_refused(client: sluice.Client, stream: str, limit: str) -> None:
+    options: dict[str, Any] = {limit: 0}
+    with pytest.raises(errors.InvalidArgumentError, match=limit):
+        client.worker(stream, "analysis", **options)
+
+
+def test_the_command_goes_on_past_steps_that_it_sets_aside(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    def run(*words: str) -> subprocess.CompletedProcess[str]:
+        command = ["sluice", words[0], "--cluster", str(cluster), *words[1:]]
+        return subprocess.run(command, capture_output=True, text=True, check=False, timeout=WAIT)
+
+    def work(limit: str, script: str) -> subprocess.CompletedProcess[str]:
+        return run("work", stream, "analysis", limit, "--", "sh", "-c", script)
+
+    with client.writer(stream) as writer:
+        put_steps(writer, range(3))
+    done = work("--max-deliveries=2", 'echo "$SLUICE_STEP"; [ "$SLUICE_STEP" = 2 ]')
+    assert (done.returncode, done.stdout.split()) == (1, ["0", "0", "1", "1", "2"])
+    assert done.stderr.count("is set aside") == 2, done.stderr
+    assert f"set step 0 of '{stream}' aside, and 1 more" in run("status").stdout
+    # The output ends only once the shell's child has been killed too.
+    done = work("--time-limit=100ms", "sleep 1000; true")
+    assert (done.returncode, done.stderr.count("passed the time limit, so")) == (1, 2)
+    assert set_aside(client, stream) == [0, 1]
+    assert work("--time-limit=1h", "true").returncode == 0
+    assert held_steps(client, stream) == []

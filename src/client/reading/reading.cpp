@@ -15,8 +15,8 @@ namespace {
 // Even a Next that will not wait for a step gives an earlier one the time for its round trip.
 constexpr Timeout kLeastWaitForTurn = 250ms;
 
-wire::StreamCommand UnpinOf(const StepState& step) {
-  wire::Unpin unpin{.pin = step.pin, .of_script = step.reader->of_script};
+wire::StreamCommand UnpinOf(const StepState& step, Instant now) {
+  wire::Unpin unpin{step.pin, step.reader->of_script, IsOverdue(step, now)};
   unpin.pin.serial = std::numeric_limits<std::uint32_t>::max();
   return {step.reader->stream, step.epoch, std::move(unpin)};
 }
@@ -84,7 +84,7 @@ bool Recognise(const ReaderState& reader, OpenedAt& own, std::uint64_t identity,
                Era vouched_since) {
   const bool is_honoured = vouched_since != 0 && vouched_since <= core::EraOf(own.epoch);
   if (own.identity == identity && is_honoured && !reader.is_worker()) own.doubted = false;
-  return own.counts();
+  return reader.Has(own);
 }
 
 // After a salvage that cost the stream nothing, there is no news for the caller to take.
@@ -111,6 +111,7 @@ void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
 }
 
 void SetPinned(StepState& step, bool pinned, Instant now) {
+  if (pinned && step.overran) return;
   ReaderState& reader = *step.reader;
   const auto own = reader.opened.find(step.pin.step);
   if (std::exchange(step.pinned, pinned) == pinned || own == reader.opened.end() ||
@@ -118,6 +119,12 @@ void SetPinned(StepState& step, bool pinned, Instant now) {
     return;
   own->second.dropped = !pinned;
   if (!pinned) reader.dropped_at = now;
+}
+
+Status CheckInTime(const StepState& step) {
+  if (!step.overran) return {};
+  return Fail(Code::kConflict, "this worker has had {} for its time limit; go on to the next step",
+              core::NameOf(step.reader->stream, step.pin.step));
 }
 
 void NoteReleasing(ReaderState& reader, Step step, bool releasing) {
@@ -201,7 +208,7 @@ class Place {
 std::set<Step> ReaderState::OwnSteps() const {
   std::set<Step> own;
   for (const auto& [step, at] : opened) {
-    if (at.counts()) own.insert(own.end(), step);
+    if (Has(at)) own.insert(own.end(), step);
   }
   return own;
 }
@@ -229,7 +236,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   if (is_worker()) {
     open.dropped.clear();
     for (const auto& [step, at] : opened) {
-      if (at.dropped && at.counts() && !at.releasing) open.dropped.insert(step);
+      if (at.dropped && Has(at) && !at.releasing) open.dropped.insert(step);
     }
     if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
   }
@@ -242,6 +249,7 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   open.resumes = next && !resumed;
   open.life = life;
   open.role = role;
+  open.limits = limits;
 }
 
 Steps<void> Reading::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
@@ -569,7 +577,7 @@ bool Reading::JustOpened(const StepState& step) const {
 }
 
 Steps<void> Reading::CheckNotDiscarded(Tries& tries, StepState& step) {
-  if (JustOpened(step)) co_return Status();
+  if (step.overran || JustOpened(step)) co_return CheckInTime(step);
   const wire::Locate nothing{
       step.reader->stream, step.epoch, step.pin, step.index, {}, {}, {}, step.life};
   SetPinned(step, true, loop_.Now());
@@ -586,6 +594,7 @@ Steps<void> Reading::CheckNotDiscarded(Tries& tries, StepState& step) {
 
 Steps<core::Plan> Reading::Locate(Tries& tries, StepState& step, const core::Layout& wanted,
                                   std::vector<Digest> past_layouts, std::size_t enough) {
+  if (const Status in_time = CheckInTime(step); !in_time) co_return Fail(in_time.error());
   std::optional<Foreseen> foreseen = std::exchange(step.foreseen, std::nullopt);
   // Whatever this client has done to the step since, the get must reflect.
   if (foreseen && foreseen->wanted == wanted && step.pinned &&
@@ -679,7 +688,7 @@ Steps<void> Reading::ReleaseIn(Tries& tries, ReaderState& reader, core::Epoch ep
 Steps<void> Reading::Unpin(Tries& tries, StepPtr step) {
   if (step->pin.consumer.observes()) co_return Status();
   tries.Concern(step->reader->stream, step->pin.step);
-  auto submitted = liaison_.Submit(tries, UnpinOf(*step));
+  auto submitted = liaison_.Submit(tries, UnpinOf(*step, loop_.Now()));
   const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([&](const auto&) { SetPinned(*step, false, loop_.Now()); });
 }
@@ -687,7 +696,18 @@ Steps<void> Reading::Unpin(Tries& tries, StepPtr step) {
 void Reading::Abandon(StepState& step) {
   if (!step.pinned) return;
   SetPinned(step, false, loop_.Now());
-  if (!step.pin.consumer.observes()) liaison_.SayGoodbye(UnpinOf(step));
+  if (!step.pin.consumer.observes()) liaison_.SayGoodbye(UnpinOf(step, loop_.Now()));
+}
+
+void Reading::ListPins(wire::Ping& ping) {
+  for (const StepPtr& step : pins_.Overdue(loop_.Now())) {
+    step->overran = true;
+    // Until the ledger knows why, the pin stays listed. Otherwise another worker could take the
+    // step.
+    liaison_.SayGoodbye(UnpinOf(*step, loop_.Now()),
+                        [this, step](bool /*taken*/) { SetPinned(*step, false, loop_.Now()); });
+  }
+  ping.pins = pins_.TakeList(loop_.Now());
 }
 
 void Reading::NoteTaken(ReaderState& reader, const Error& error) {

@@ -75,8 +75,8 @@ class Reading {
                                       std::optional<Box> within);
 
  protected:
-  // Adds the session's pins to a renewal of its lease.
-  void ListPins(wire::Ping& ping) { ping.pins = pins_.TakeList(loop_.Now()); }
+  // Adds the session's pins to a renewal of its lease, and ends those that are overdue.
+  void ListPins(wire::Ping& ping);
 
  private:
   // One round of AwaitAny.

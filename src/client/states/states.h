@@ -145,6 +145,7 @@ struct ReaderState {
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
   std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
+  core::WorkerLimits limits{};
   Instant last_turn{};   // When a wait for any of many readers last chose it.
   Instant dropped_at{};  // When it last dropped a step.
   KnownReads reads{};
@@ -156,6 +157,10 @@ struct ReaderState {
   std::shared_ptr<UntakenRewind> rewind = std::make_shared<UntakenRewind>();
 
   [[nodiscard]] bool is_worker() const { return role != wire::ReaderRole::kRank; }
+  // Whether Next is to pass over a step that it has opened.
+  [[nodiscard]] bool Has(const OpenedAt& at) const {
+    return at.counts() && (limits.deliveries == 0 || !at.dropped || at.releasing);
+  }
   // The steps that it has opened, and may still release.
   [[nodiscard]] std::set<Step> OwnSteps() const;
   [[nodiscard]] bool HoldsAStep() const;
@@ -200,6 +205,7 @@ struct StepState {
   std::vector<wire::EnclosedPut> enclosed{};
   std::uint32_t delivery = 1;
   std::uint64_t fixed_sum = 0;
+  bool overran = false;  // Its worker's time limit has ended its pin, for good.
 };
 
 using WriterPtr = std::shared_ptr<WriterState>;

@@ -353,7 +353,7 @@ std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) 
     bytes += (2 + told.notes()) * kNote;
   }
   if (const std::optional<Workers>& workers = subscriber.workers) {
-    bytes += (2 * workers->claims.size() + workers->redelivered.size()) * kNote;
+    bytes += workers->claims.size() * Cost(144, 48) + workers->redelivered.size() * kNote;
   }
   return bytes;
 }

@@ -11,6 +11,7 @@
 #include "base/basics.h"
 #include "core/records/group_sizes.h"
 #include "core/records/sets.h"
+#include "protocol/read_commands.h"
 #include "sluice/subscription.h"
 
 namespace sluice::core {
@@ -30,6 +31,8 @@ struct Claim {
   LogIndex taken_at = 0;
   std::uint32_t earlier = 0;  // How many other opens may have given the step to their programs,
   bool handed = false;        // and whether this one may.
+  bool overran = false;       // Its worker's time limit has passed.
+  WorkerLimits limits{};      // Its worker's.
 };
 
 struct Workers {

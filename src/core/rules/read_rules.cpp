@@ -160,6 +160,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   StagedStep* staged = context.state.FindLive(context.stream, unpin.pin.step);
   if (staged == nullptr || !GroupOf(*staged, unpin.pin.consumer)) return {};
   if (IsOvertaken(context.stream, unpin)) return {};
+  if (unpin.overran) NoteOverrun(context.stream, unpin.pin);
   if (unpin.unseen) {
     NoteUnseen(context.stream, staged->step, unpin.pin.consumer.group, unpin.pin.token);
   } else {

@@ -386,7 +386,8 @@ std::vector<SubscriptionStatus> StatusOfSubscriptions(const State& state, const 
                    .held_steps = static_cast<std::uint64_t>(
                        std::ranges::count_if(std::views::values(stream.steps.live), held)),
                    .skipped_steps = subscriber.lag.skipped_steps,
-                   .workers = subscriber.workers.has_value()});
+                   .workers = subscriber.workers.has_value(),
+                   .set_aside = StepsSetAside(state, stream, entry.first)});
   }
   return all;
 }

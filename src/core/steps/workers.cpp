@@ -27,6 +27,26 @@ const auto* PinOfGroup(const StagedStep& staged, const std::string& group) {
   return pin != staged.opens.pins.end() && pin->first.first == Consumer{group, 0} ? &*pin : nullptr;
 }
 
+std::uint32_t DeliveriesOf(const Claim& claim) { return claim.earlier + (claim.handed ? 1 : 0); }
+
+// With both limits, an overrun only uses up a delivery.
+bool HasReached(const Claim& claim, const WorkerLimits& limits) {
+  if (limits.deliveries > 0) return DeliveriesOf(claim) >= limits.deliveries;
+  return claim.overran && limits.time > Timeout() && limits.time <= claim.limits.time;
+}
+
+tl::unexpected<Error> WasSetAside(const StagedStep& staged, const std::string& group,
+                                  const Claim& claim, std::size_t others) {
+  return Fail(
+      {Code::kConflict,
+       fmt::format("the stream was closed, but group {} has set {} aside{}: delivery {} "
+                   "{}. Start a worker with wider limits, or release the step",
+                   Quoted(group), staged.Name(),
+                   others > 0 ? fmt::format(", and {} more", others) : "", DeliveriesOf(claim),
+                   claim.overran ? "passed the time limit" : "ended without a release"),
+       staged.step});
+}
+
 // Workers that ask together would all go for the oldest, and only one would win in each round. So
 // one chooses among twice as many steps after each race that it has lost.
 const StagedStep* Spread(const State& state, const Stream& stream, const Applicant& applicant,
@@ -85,12 +105,17 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
   std::set<Step> taken = applicant.opened;
   const StagedStep* with_another = nullptr;
   const StagedStep* left = nullptr;
+  std::vector<Step> set_aside;
   bool has_one = false;
-  for (const Step step : std::views::keys(FindWorkers(stream, group)->claims)) {
+  const std::map<Step, Claim>& claims = FindWorkers(stream, group)->claims;
+  for (const auto& [step, claim] : claims) {
     const StagedStep& staged = *state.FindLive(stream, step);
     const auto* pin = PinOfGroup(staged, group);
     const bool dropped = applicant.dropped != nullptr && applicant.dropped->contains(step);
     if (pin == nullptr && dropped && left == nullptr) left = &staged;
+    if (pin == nullptr && HasReached(claim, applicant.limits)) {
+      taken.insert(set_aside.emplace_back(step));
+    }
     if (pin == nullptr) continue;
     if (pin->first.second == applicant.token) {
       if (staged.complete()) return &staged;
@@ -107,6 +132,11 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
   if (oldest.error().code != Code::kEndOfStream) return oldest;
   // Two that each had a step would wait for each other.
   if (with_another == nullptr || has_one || !applicant.stands_by) {
+    if (!set_aside.empty()) {
+      const Step first = set_aside.front();
+      return WasSetAside(*state.FindLive(stream, first), group, claims.at(first),
+                         set_aside.size() - 1);
+    }
     if (left == nullptr) return oldest;
     return Fail({Code::kConflict,
                  fmt::format("the stream was closed, but this worker has dropped {}, and no other "
@@ -118,6 +148,19 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
               "the stream was closed, but another worker of group {} has yet to release {}; try "
               "again later",
               Quoted(group), with_another->Name());
+}
+
+std::vector<Step> StepsSetAside(const State& state, const Stream& stream,
+                                const std::string& group) {
+  std::vector<Step> steps;
+  const Workers* const workers = FindWorkers(stream, group);
+  if (workers == nullptr) return steps;
+  for (const auto& [step, claim] : workers->claims) {
+    if (HasReached(claim, claim.limits) &&
+        PinOfGroup(*state.FindLive(stream, step), group) == nullptr)
+      steps.push_back(step);
+  }
+  return steps;
 }
 
 void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pin& pin) {
@@ -154,7 +197,8 @@ bool TryClaim(const State& state, Stream& stream, const StagedStep& staged, cons
     // One that does not take is a get's, whose claim went with a salvage.
     claim = {.token = pin.token,
              .taken_at = pin.takes ? state.index : 0,
-             .earlier = DeliveriesOf(state, staged, pin.consumer.group)};
+             .earlier = DeliveriesOf(state, staged, pin.consumer.group),
+             .limits = pin.limits};
   }
   claim.asked_at = std::max(claim.asked_at, std::min(pin.as_of, state.index));
   claim.handed = claim.handed || staged.complete();
@@ -169,6 +213,11 @@ bool IsOvertaken(const Stream& stream, const Unpin& unpin) {
   const Pin& pin = unpin.pin;
   const Claim* const claim = FindClaim(FindWorkers(stream, pin.consumer.group), pin.step);
   return claim != nullptr && claim->token == pin.token && claim->asked_at > pin.as_of;
+}
+
+void NoteOverrun(Stream& stream, const Pin& pin) {
+  Claim* const claim = FindClaim(WorkersOf(stream, pin.consumer.group), pin.step);
+  if (claim != nullptr && claim->token == pin.token) claim->overran = true;
 }
 
 void NoteUnseen(Stream& stream, Step step, const std::string& group, Token token) {
@@ -223,7 +272,7 @@ std::uint32_t DeliveriesOf(const State& state, const StagedStep& staged, const s
   const Claim claim = found != nullptr ? *found : Claim{};
   // The record of a delivery may be among the entries that a salvage lacks.
   const bool in_doubt = std::max(staged.declared_at, claim.taken_at) < state.era_began_at;
-  return std::max(claim.earlier + (claim.handed ? 1 : 0), in_doubt ? 1U : 0U);
+  return std::max(DeliveriesOf(claim), in_doubt ? 1U : 0U);
 }
 
 void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep& staged,

@@ -2,9 +2,14 @@
 //
 // A worker's pin is its claim, so the step is free again once its lease lapses or it drops the
 // step. Until another takes the step, that worker may still read and release it.
+//
+// A worker passes over a step that has reached one of its limits. Such a step is set aside: the
+// group still holds it, and a worker with wider limits takes it. The ledger has no clock, so a
+// worker's client ends the pin when its time is up.
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "core/records/state.h"
 
@@ -26,15 +31,17 @@ struct Applicant {
   bool stands_by = true;  // Its stream does not end while another worker could drop a step.
   std::uint32_t races_lost = 0;
   const std::set<Step>* dropped = nullptr;  // Those of `opened` that it has let go of.
+  WorkerLimits limits{};
 };
 // As NextToRead, among the steps that no other open has. In place of the stream's end, it gives
-// kConflict, with a step, if the worker has dropped one that no other has taken.
+// kConflict, with a step, if one is set aside, or the worker has dropped one that no other has
+// taken.
 [[nodiscard]] Result<const StagedStep*> NextToTake(const State& state, const std::string& name,
                                                    const Stream& stream,
                                                    const Applicant& applicant);
-[[nodiscard]] inline bool TellsOfDroppedStep(const Error& error) {
-  return error.code == Code::kConflict && error.step;
-}
+// By the limits of the workers that had them last.
+[[nodiscard]] std::vector<Step> StepsSetAside(const State& state, const Stream& stream,
+                                              const std::string& group);
 // A salvage may have gone back to the claim of a worker that had the step before this one.
 void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pin& pin);
 // Refuses a pin if another open has the step or, unless it `takes`, has had it since.
@@ -47,6 +54,7 @@ void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pi
 void NoteHandedToWorker(Stream& stream, const StagedStep& staged, const std::string& group);
 // Whether the same open has pinned the step again since the pin that this ends.
 [[nodiscard]] bool IsOvertaken(const Stream& stream, const Unpin& unpin);
+void NoteOverrun(Stream& stream, const Pin& pin);
 // The open never gave the step to its program.
 void NoteUnseen(Stream& stream, Step step, const std::string& group, Token token);
 // Refuses the release of a worker from which another has taken the step, also once it is freed.

@@ -54,9 +54,13 @@ Timeout WaitBeforeTelling(const core::Stream& stream, const core::StagedStep& st
   return wait - std::clamp(open.waited, Timeout(), wait);
 }
 
+bool TellsOfDroppedStep(const wire::Open& open, const Error& why) {
+  return why.code == Code::kConflict && why.step && open.dropped.contains(*why.step);
+}
+
 // A call may end before other workers have had their time.
 Error ErrorFor(const wire::Open& open, Error why) {
-  if (!core::TellsOfDroppedStep(why) || open.dropped_for >= kLeftForOthers) return why;
+  if (!TellsOfDroppedStep(open, why) || open.dropped_for >= kLeftForOthers) return why;
   return {Code::kNotYet, std::move(why.message)};
 }
 
@@ -116,7 +120,7 @@ class Gateway::OpenClock {
   [[nodiscard]] Instant began() const { return began_; }
 
   Instant AnswerAt(wire::Open& open, const Result<const core::StagedStep*>& found) {
-    if (!found && core::TellsOfDroppedStep(found.error())) {
+    if (!found && TellsOfDroppedStep(open, found.error())) {
       const Instant now = gateway_.self_.loop.Now();
       left_until_ = std::min(left_until_, now + kLeftForOthers);
       if (now >= left_until_) open.dropped_for = kLeftForOthers;
@@ -503,6 +507,7 @@ core::Pin Gateway::PinFor(const wire::Open& open) const {
   core::Pin pin = ForLedger(open.pin);
   pin.as_of = state_.index;
   pin.takes = open.role != wire::ReaderRole::kRank;
+  pin.limits = open.limits;
   if (ExpectsLittle(open)) pin.gateway = self_.id();
   return pin;
 }

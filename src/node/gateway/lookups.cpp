@@ -164,7 +164,7 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
         return core::NextToTake(
             state_, open.stream, stream,
             {consumer, open.pin.token, open.pin.session, *open.next_after, open.known_incomplete,
-             open.role == wire::ReaderRole::kWorker, races_lost, &open.dropped});
+             open.role == wire::ReaderRole::kWorker, races_lost, &open.dropped, open.limits});
       }
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,

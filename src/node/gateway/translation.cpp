@@ -41,7 +41,7 @@ template <class Sent>
 Counterpart<Sent> Translated(Sent& sent);
 
 core::Unpin Translated(wire::Unpin& sent) {
-  return {.pin = Translated(sent.pin), .of_script = sent.of_script};
+  return {.pin = Translated(sent.pin), .of_script = sent.of_script, .overran = sent.overran};
 }
 
 template <class Sent, class Field>

@@ -44,6 +44,22 @@ TEST_F(CApiTest, AReaderGivesItsGroupsSize) {
   Must(sluice_open_reader_of_ranks(client_, "ocean", "g", 2, 3, reader_.Out()));
 }
 
+TEST_F(CApiTest, AStepIsSetAsideAfterItsLastDelivery) {
+  Begin();
+  DeclareBytes("a", 1);
+  const auto open = [&](std::int64_t time_limit_ms) {
+    return sluice_open_limited_worker(client_, "ocean", "pool", true, time_limit_ms, 1, kWait,
+                                      reader_.Out());
+  };
+  EXPECT_TRUE(Returns(open(-1), SLUICE_INVALID_ARGUMENT, "time_limit"));
+  Must(open(0));
+  for (const std::uint64_t step : {0, 1}) Must(PutBytes(step, "a", std::array<std::uint8_t, 1>{7}));
+  OpenNext();
+  Must(sluice_unpin(step_, kWait));
+  OpenNext();
+  EXPECT_EQ(sluice_step_number(step_), 1);
+}
+
 TEST_F(CApiTest, AWorkerAmongOtherReadersTakesADroppedStep) {
   Begin();
   DeclareBytes("a", 1);

@@ -22,4 +22,18 @@ program workers
   call client%next_of_any(both(1:0), which, step, status)
   call refused(sluice_invalid_argument, "no readers")
   call expect(which == 0, "that is no reader's error")
+
+  call client%open_worker("workers", "pool", reader, status, max_deliveries=0)
+  call refused(sluice_invalid_argument, "max_deliveries")
+  call client%open_worker("workers", "pool", reader, status, time_limit=600.0, max_deliveries=2)
+  call ok()
+  call writer%put(1, "n", [1], status, declaration=layout); call ok()
+  do which = 1, 2
+    call open_next()
+    call expect(step%delivery() == which, "with a limit, it tries its own step again")
+    call step%free()
+  end do
+  call writer%close(status); call ok()
+  call reader%next(step, status)
+  call refused(sluice_conflict, "aside")
 end program
