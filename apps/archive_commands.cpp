@@ -51,6 +51,14 @@ Instant WhenStarted() {
   return std::chrono::steady_clock::now() - std::min<Duration>(loading, 250ms);
 }
 
+CLI::Validator PeriodOrSteps() {
+  const auto check = [](std::string& typed) -> std::string {
+    if (archive::SpanCalled(typed) || Number(1, INT32_MAX)(typed).empty()) return "";
+    return Quoted(typed) + " is neither day, month, year nor a number of steps from 1 on";
+  };
+  return {check, "PERIOD"};
+}
+
 void Tell(const std::string& line) {
   fmt::print("{}\n", Escaped(line));
   std::fflush(stdout);
@@ -109,11 +117,15 @@ class Archive {
         ->transform(Number(1, INT32_MAX));
     for (const auto& [statistic, plural] : {std::pair(Statistic::kMean, "means"),
                                             {Statistic::kMin, "minima"},
-                                            {Statistic::kMax, "maxima"}}) {
-      app.add_option(fmt::format("--{}", NameOf(statistic)), periods_[statistic],
-                     fmt::format("Write the {} of periods of N steps, and not the steps", plural))
-          ->transform(Number(1, INT32_MAX));
+                                            {Statistic::kMax, "maxima"},
+                                            {Statistic::kSum, "sums"}}) {
+      app.add_option(
+             fmt::format("--{}", NameOf(statistic)), periods_[statistic],
+             fmt::format("Write the {} of each day, month or year, or of each N steps", plural))
+          ->transform(PeriodOrSteps());
     }
+    app.add_flag("--skip-missing", recipe_.skips_missing,
+                 "Take those of the values that are there, and not none if one is missing");
     app.add_option("--period-start", recipe_.period_start,
                    "A step at which a period begins [default: the stream's first]")
         ->transform(Number(0, kMaxStep));
@@ -144,19 +156,27 @@ class Archive {
 
   Status Run() {
     for (const std::string& name : arrays_) recipe_.arrays.insert(boost::trim_copy(name));
-    std::erase_if(periods_, [](const auto& each) { return each.second == 0; });
-    if (periods_.empty() && (recipe_.period_start || choices_.restart_points)) {
-      throw CLI::ValidationError("--period-start and --restart-points need --mean, --min or --max");
+    std::erase_if(periods_, [](const auto& each) { return each.second.empty(); });
+    if (periods_.empty() &&
+        (recipe_.period_start || choices_.restart_points || recipe_.skips_missing)) {
+      throw CLI::ValidationError(
+          "--period-start, --restart-points and --skip-missing need --mean, --min, --max or --sum");
     }
     if (!periods_.empty()) recipe_.statistics.clear();
     for (const auto& [statistic, period] : periods_) {
       if (period != periods_.begin()->second) {
         throw CLI::ValidationError(
-            "--mean, --min and --max share the step axis, so they need the same N. For another "
-            "period, run a second archive with its own --to and --group");
+            "--mean, --min, --max and --sum share the rows, so they need the same period. For "
+            "another, run a second archive with its own --to and --group");
       }
       recipe_.statistics.push_back(statistic);
-      recipe_.period = period;
+      recipe_.span = archive::SpanCalled(period);
+      if (!recipe_.span) recipe_.period = std::stoull(period);
+    }
+    if (recipe_.span && (recipe_.period_start || !recipe_.takes_coordinates)) {
+      throw CLI::ValidationError(
+          "days, months and years go by the time, so leave out --period-start and "
+          "--no-coordinates");
     }
     choices_.given_at = WhenStarted();
     return archive::Follow(folder_, recipe_, choices_, movers_.Start());
@@ -165,7 +185,7 @@ class Archive {
  private:
   std::string folder_;
   std::vector<std::string> arrays_;
-  std::map<archive::Statistic, std::uint64_t> periods_;
+  std::map<archive::Statistic, std::string> periods_;
   archive::Recipe recipe_;
   archive::FollowChoices choices_;
   Movers movers_;

@@ -6,26 +6,13 @@
 #include <boost/algorithm/string.hpp>
 
 #include "archive/storage.h"
+#include "archive/time/clock.h"
 #include "geometry/box.h"
-#include "packing/marks.h"
 
 namespace sluice::archive {
 namespace {
 
 constexpr std::string_view kSince = "since";
-
-std::string TextOf(const ArraySpec& array, std::string_view name) {
-  if (name == "units" && !array.units.empty()) return array.units;
-  const Attribute* const found = FindAttribute(array.attributes, name);
-  return found != nullptr && found->texts.size() == 1 ? found->texts.front() : "";
-}
-
-double NumberOf(const ArraySpec& array, std::string_view name, double otherwise) {
-  packing::ForEachNumber(FindAttribute(array.attributes, name), [&](DType dtype, ByteView number) {
-    otherwise = static_cast<double>(packing::RealOf(dtype, number));
-  });
-  return otherwise;
-}
 
 // It errs towards long ones.
 double YearsIn(std::string_view unit) {
@@ -55,11 +42,12 @@ struct Scale {
     const std::string date = boost::trim_copy(units.substr(units.find(kSince) + kSince.size()));
     int year = 0;
     std::from_chars(date.data(), date.data() + date.size(), year);
-    const auto suits = [&](double years) {
+    const auto suits = [&](long double years) {
       return std::max(std::abs(years), std::abs(year + years - 1969.5)) < 291;
     };
     const auto years_of = [&](double stored) {
-      return (stored * NumberOf(*array, "scale_factor", 1) + NumberOf(*array, "add_offset", 0)) *
+      return (stored * FirstNumberOf(*array, "scale_factor", 1) +
+              FirstNumberOf(*array, "add_offset", 0)) *
              YearsIn(boost::trim_copy(units));
     };
     return suits(0) &&
@@ -71,15 +59,16 @@ struct Scale {
 std::vector<Scale> ScalesIn(const Declaration& step) {
   std::map<std::string, const ArraySpec*> owners;
   for (const ArraySpec& array : step.arrays) {
-    if (boost::contains(TextOf(array, "units"), kSince))
-      owners.emplace(TextOf(array, "bounds"), &array);
+    if (boost::contains(TextAttribute(array, "units"), kSince))
+      owners.emplace(TextAttribute(array, "bounds"), &array);
   }
   std::vector<Scale> scales;
   for (const ArraySpec& array : step.arrays) {
     const auto own_or_owners = [&](std::string_view name) {
-      const std::string own = TextOf(array, name);
-      return own.empty() && owners.contains(array.name) ? TextOf(*owners.at(array.name), name)
-                                                        : own;
+      const std::string own = TextAttribute(array, name);
+      return own.empty() && owners.contains(array.name)
+                 ? TextAttribute(*owners.at(array.name), name)
+                 : own;
     };
     std::string units = own_or_owners("units");
     if (boost::contains(units, kSince))
@@ -89,6 +78,10 @@ std::vector<Scale> ScalesIn(const Declaration& step) {
 }
 
 }  // namespace
+
+std::string PlainUnits(const std::string& units) {
+  return boost::replace_all_copy(units, kSince, "after");
+}
 
 Result<std::map<std::string, Times>> ExamineTimes(
     const OpenStep& step, const std::function<bool(const std::string&)>& wanted, Timeout patience) {
@@ -101,7 +94,7 @@ Result<std::map<std::string, Times>> ExamineTimes(
     Times& found = times[array.name];
     found.misses_some = held->front().count < geometry::Elements(array.shape);
     if (scale.SuitsNumpy(held->front())) continue;
-    found.plain_units = boost::replace_all_copy(scale.units, kSince, "after");
+    found.plain_units = PlainUnits(scale.units);
   }
   return times;
 }

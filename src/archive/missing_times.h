@@ -18,6 +18,8 @@ struct Times {
   bool operator==(const Times&) const = default;
 };
 
+[[nodiscard]] std::string PlainUnits(const std::string& units);
+
 // By name, of the step's arrays that xarray takes for dates, and that are `wanted`.
 [[nodiscard]] Result<std::map<std::string, Times>> ExamineTimes(
     const OpenStep& step, const std::function<bool(const std::string&)>& wanted, Timeout patience);

@@ -5,7 +5,7 @@
 
 namespace sluice::convert {
 
-// `scratch` must be four times as large as the values, and 1 MiB more. The result lies there,
+// `scratch` must be three times as large as the values, and 1 KiB more. The result lies there,
 // but level 0 gives the values themselves.
 [[nodiscard]] ByteView Deflate(const Libraries& libraries, ByteView values, std::size_t element,
                                int level, ByteSpan scratch);

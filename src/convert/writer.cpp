@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint64_t kChunkBytes = 4 * kMiB;
 // Smaller rows share a chunk of this size.
 constexpr std::uint64_t kSharedBytes = 32 * kKiB;
-static_assert(archive::kBatchBytes >= 5 * kChunkBytes + kMiB);
+static_assert(archive::kBatchBytes >= 4 * kChunkBytes + kKiB);
 
 // A column's chunks, along its rows and the source's axes. Only one axis is cut into parts that
 // have more than one place, so a chunk that sticks out still has its values at its start.

@@ -15,8 +15,10 @@ namespace {
 // In a dataset an axis has one length, and only its coordinate has its name.
 class Names {
  public:
-  explicit Names(const std::vector<Series>& known) {
-    for (const Series& one : known) {
+  explicit Names(const Catalog& catalog) {
+    variables_.insert({catalog.axis, catalog.made_bounds});
+    if (!catalog.made_bounds.empty()) lengths_[catalog.made_bounds_axis] = 2;
+    for (const Series& one : catalog.series) {
       variables_.insert(one.variables.begin(), one.variables.end());
       variables_.insert(one.count_variable);
       for (std::size_t axis = 0; axis < one.dims.size(); ++axis) {
@@ -38,8 +40,6 @@ class Names {
     lengths_[name] = length;
     return name;
   }
-
-  void Reserve(const std::string& name) { variables_.insert(name); }
 
   std::string ForCoordinate(const ArraySpec& array) {
     std::string name = ForAxis(FileNameFor(array.name), array.shape[0]);
@@ -106,7 +106,9 @@ Json RecipeJson(const Recipe& recipe) {
           {"statistics", recipe.statistics},
           {"period", recipe.period},
           {"period_start", OptionalJson(recipe.period_start)},
-          {"takes_coordinates", recipe.takes_coordinates}};
+          {"takes_coordinates", recipe.takes_coordinates},
+          {"span", OptionalJson(recipe.span)},
+          {"skips_missing", recipe.skips_missing}};
 }
 
 Recipe RecipeFrom(const Json& json) {
@@ -117,14 +119,15 @@ Recipe RecipeFrom(const Json& json) {
           .statistics = json.at("statistics"),
           .period = json.at("period"),
           .period_start = OptionalFrom<Step>(json, "period_start"),
-          .takes_coordinates = json.value("takes_coordinates", true)};
+          .takes_coordinates = json.value("takes_coordinates", true),
+          .span = OptionalFrom<Span>(json, "span"),
+          .skips_missing = json.value("skips_missing", false)};
 }
 
 // Releases up to 0.5.0 gave every array the recipe's statistics, and knew no roles.
 Catalog Upgraded(Catalog catalog) {
   if (catalog.series.empty() || !catalog.series.front().statistics.empty()) return catalog;
-  Declaration all;
-  for (const Series& one : catalog.series) all.arrays.push_back(one.declared);
+  const Declaration all{.arrays = catalog.Declared()};
   const dataset::ArrayNames coordinates = dataset::CoordinatesOf({}, all);
   for (Series& one : catalog.series) {
     one.statistics = catalog.recipe.statistics;
@@ -153,8 +156,8 @@ Status Series::CheckFits(const ArraySpec& now) const {
 // Declared names go first, so that a derived one never takes theirs.
 void Catalog::Add(std::vector<Series> met) {
   if (met.empty()) return;
-  Names names(series);
-  names.Reserve(axis);
+  if (series.empty()) made_bounds.clear();
+  Names names(*this);
   for (Series& one : met) {
     if (one.coordinate && dataset::IsNamedAfterItsAxis(one.declared))
       one.dims = one.variables = {names.ForCoordinate(one.declared)};
@@ -182,6 +185,10 @@ void Catalog::Add(std::vector<Series> met) {
       one.dims.push_back(names.ForAxis(FileNameFor(dim), one.declared.shape[one.dims.size()]));
     }
   }
+  if (series.empty() && recipe.span && time_bounds.empty()) {
+    made_bounds = names.ForVariable(time + "_bnds");
+    made_bounds_axis = names.ForAxis("bnds", 2);
+  }
   std::ranges::move(met, std::back_inserter(series));
 }
 
@@ -190,13 +197,12 @@ ArraySpec Catalog::Variable(const Series& one, std::size_t statistic) const {
   ArraySpec variable = one.declared;
   variable.name = one.variables[statistic];
   variable.dims = one.dims;
-  const ZarrForm form = kind == Statistic::kMean
-                            ? ZarrForm::For({"", TypeOfMean(variable.dtype), {}}, true, mark)
-                            : one.form;
+  const ZarrForm form =
+      IsAddedUp(kind) ? ZarrForm::For({"", TypeOfMean(variable.dtype), {}}, true, mark) : one.form;
   variable.attributes = StoredAttributes(variable, form.fill);
   variable.dtype = form.dtype;
   variable.fill = form.fill;
-  if (kind == Statistic::kMean) variable.keep_bits = 0;
+  if (IsAddedUp(kind)) variable.keep_bits = 0;
   if (recipe.Reduces()) FitAttributes(*this, one, kind, variable.attributes);
   return variable;
 }
@@ -209,21 +215,32 @@ const Series* Catalog::NextEditionOf(const Series& one) const {
   return next != series.end() ? &*next : nullptr;
 }
 
-bool Catalog::InOnePeriod(Step one, Step other) const {
+bool Catalog::InOnePeriod(const LoggedStep& one, const LoggedStep& other) const {
+  if (recipe.span) return one.dating.period == other.dating.period;
   const std::uint64_t span = recipe.period * recipe.every;
   const std::uint64_t shift = span - period_start % span;
-  return (one + shift) / span == (other + shift) / span;
+  return (one.step + shift) / span == (other.step + shift) / span;
+}
+
+bool Catalog::EndsPeriod(const LoggedStep& step) const {
+  return recipe.span ? step.dating.ends_period : !InOnePeriod(step, {step.step + recipe.every});
+}
+
+std::vector<ArraySpec> Catalog::Declared() const {
+  return Each(series, [](const Series& one) { return one.declared; });
 }
 
 Result<Catalog> Catalog::Read(const std::filesystem::path& archive) {
   return ReadRecord(OwnFolder(archive), [](const Json& json) {
     const auto series_from = [&](const Json& one) { return SeriesFrom(one, json.at("mark")); };
+    const auto text = [&](const char* key) { return TextFrom(json.value(key, Json(""))); };
     return Upgraded({RecipeFrom(json.at("recipe")), json.at("version"), json.at("first_step"),
                      json.at("period_start"), json.at("mark"),
                      Each(json.at("attributes"), AttributeFrom),
                      Each(json.at("series"), series_from), json.value("id", std::uint64_t{}),
                      json.value("has_begun", json.at("mark") != 0), json.value("axis", kStepAxis),
-                     json.contains("axis")});
+                     json.contains("axis"), text("time"), text("time_bounds"), text("made_bounds"),
+                     text("made_bounds_axis")});
   });
 }
 
@@ -237,7 +254,11 @@ Status Catalog::Write(const std::filesystem::path& archive) {
             {"attributes", Each(attributes, AttributeJson)},
             {"series", Each(series, SeriesJson)},
             {"id", id},
-            {"has_begun", has_begun}};
+            {"has_begun", has_begun},
+            {"time", TextJson(time)},
+            {"time_bounds", TextJson(time_bounds)},
+            {"made_bounds", made_bounds},
+            {"made_bounds_axis", made_bounds_axis}};
   if (names_axis) json["axis"] = axis;
   return WriteRecord(OwnFolder(archive), json);
 }

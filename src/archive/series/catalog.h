@@ -1,11 +1,13 @@
 // The arrays that an archive has met, and the Zarr variables that it makes of them.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 
 #include "archive/missing_times.h"
 #include "archive/series/recipe.h"
+#include "archive/series/step_log.h"
 #include "archive/storage.h"
 
 namespace sluice::archive {
@@ -43,7 +45,9 @@ struct Series {
   std::uint64_t fixed_sum = 0;  // A step with this one has the same values, if it is fixed.
   bool is_edition = false;  // It has the later values of a fixed array that an earlier series has.
 
-  [[nodiscard]] bool HasOnlyMeans() const { return statistics.back() == Statistic::kMean; }
+  [[nodiscard]] bool HasOnlyMeans() const {
+    return std::ranges::all_of(statistics, IsAddedUp);
+  }  // Or sums.
   [[nodiscard]] Storage storage() const { return {declared, form}; }
   // Fails unless a later step's array can be stored with the earlier ones, and read as they are.
   [[nodiscard]] Status CheckFits(const ArraySpec& now) const;
@@ -63,6 +67,12 @@ struct Catalog {
   // Of the rows. It is named after the first step's time, if that has one.
   std::string axis = kStepAxis;
   bool names_axis = true;  // Not if release 0.5.0 or an earlier one began the folder.
+  // If the recipe goes by the calendar: the arrays that date the steps.
+  std::string time{};
+  std::string time_bounds{};
+  // A time without bounds gets a variable with each row's first and last, along an axis of two.
+  std::string made_bounds{};
+  std::string made_bounds_axis{};
 
   // Names the variables of a step's new arrays, and adds them.
   void Add(std::vector<Series> met);
@@ -71,8 +81,10 @@ struct Catalog {
   [[nodiscard]] ArraySpec Variable(const Series& one, std::size_t statistic) const;
   // Null unless a rewind has given that fixed array other values.
   [[nodiscard]] const Series* NextEditionOf(const Series& one) const;
-  [[nodiscard]] bool InOnePeriod(Step one, Step other) const;
-  [[nodiscard]] bool EndsPeriod(Step step) const { return !InOnePeriod(step, step + recipe.every); }
+  [[nodiscard]] bool InOnePeriod(const LoggedStep& one, const LoggedStep& other) const;
+  [[nodiscard]] bool EndsPeriod(const LoggedStep& step) const;
+  // Of all series, in their order.
+  [[nodiscard]] std::vector<ArraySpec> Declared() const;
 
   // kUnavailable if the folder is no archive.
   [[nodiscard]] static Result<Catalog> Read(const std::filesystem::path& archive);

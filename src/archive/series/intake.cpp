@@ -1,5 +1,6 @@
 #include "archive/series/intake.h"
 
+#include "archive/series/dating.h"
 #include "archive/series/reduced_attributes.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/stored_once.h"
@@ -22,6 +23,9 @@ bool IsMarkedAtOnce(const ArraySpec& array, bool misses_some, bool has_only_mean
   return has_only_means || (misses_some && SizeOf(array.dtype) < sizeof(std::uint64_t));
 }
 
+bool IsExtreme(Statistic each) { return each == Statistic::kMin || each == Statistic::kMax; }
+bool HasExtremes(const std::vector<Statistic>& all) { return std::ranges::any_of(all, IsExtreme); }
+
 // Each tile takes memory and, at every step, time.
 bool IsTooSparse(const Series& series, std::uint64_t filled_bytes) {
   const std::uint64_t tiles =
@@ -33,7 +37,7 @@ bool IsTooSparse(const Series& series, std::uint64_t filled_bytes) {
 std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
   const ArraySpec& array = series.declared;
   const ZarrForm& form = series.form;
-  if (series.statistics.back() > Statistic::kMean && !series.descends && !series.coordinate &&
+  if (HasExtremes(series.statistics) && !series.descends && !series.coordinate &&
       HasNegativeScale(array)) {
     return "swapped its minima and maxima, since it has a negative scale_factor";
   }
@@ -96,7 +100,9 @@ ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& ca
 Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& step,
                           std::size_t array, const Client& client) {
   const ArraySpec& now = step.manifest().declaration.arrays[array];
-  const Status fits = series.CheckFits(AsFolderKnowsIt(now, series, catalog));
+  ArraySpec known = AsFolderKnowsIt(now, series, catalog);
+  TakeUnitsOfFolder(catalog, series, step.manifest().declaration, known);
+  const Status fits = series.CheckFits(known);
   if (!fits || !series.coordinate) return fits.map([] { return false; });
   const bool is_fixed = series.declared.fixed;
   if (is_fixed && !now.shared && step.fixed_sum() != 0 && step.fixed_sum() == series.fixed_sum)
@@ -123,7 +129,7 @@ std::vector<Statistic> StatisticsOf(const Recipe& recipe, bool is_field, bool is
   if (is_field || !recipe.Reduces()) return recipe.statistics;
   std::vector statistics{Statistic::kMean};
   std::ranges::copy_if(recipe.statistics, std::back_inserter(statistics),
-                       [&](Statistic each) { return each > Statistic::kMean && !is_bounds; });
+                       [&](Statistic each) { return IsExtreme(each) && !is_bounds; });
   return statistics;
 }
 
@@ -166,7 +172,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     const bool is_once =
         spec.fixed || (dataset::IsCoordinateOfItsAxis(spec) && !manifest.HasHoles(array));
     if (is_once || spec.dtype == DType::kText) series.statistics = {Statistic::kValue};
-    if (IsComplex(spec.dtype) && series.statistics.back() > Statistic::kMean) {
+    if (IsComplex(spec.dtype) && HasExtremes(series.statistics)) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
     }
@@ -216,6 +222,11 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
   StepLog::Addition addition{{step.live().step, step.live().fingerprint}};
   if (const auto shown = ShownAttributes(declaration); shown != catalog.attributes) {
     addition.attributes["attrs"] = AttributesJson(shown);
+  }
+  if (catalog.recipe.span) {
+    const Result<Dating> dating = DatingOf(step, client, catalog);
+    if (!dating) return Fail(dating.error());
+    addition.step.dating = *dating;
   }
   std::vector<bool> is_known(declaration.arrays.size());
   dataset::ArrayNames changed;

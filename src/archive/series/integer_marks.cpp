@@ -246,7 +246,7 @@ class IntegerMarker {
     if (std::ranges::count(tiles, number_, &Tile::series) == 0) return {};
     const auto saved = ReadChecked<std::vector<Sums::Saved>>(file);
     if (!saved) return Fail(saved.error());
-    Sums sums(series_);
+    Sums sums(series_, catalog_.recipe);
     for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
       if (tiles[tile].series != number_) continue;
       if (tile >= saved->size() || !sums.Restore((*saved)[tile])) {
@@ -260,7 +260,7 @@ class IntegerMarker {
   }
 
   [[nodiscard]] bool IsMean(std::size_t statistic) const {
-    return series_.statistics[statistic] == Statistic::kMean;
+    return IsAddedUp(series_.statistics[statistic]);
   }
 
   const std::filesystem::path& archive_;

@@ -9,10 +9,11 @@ std::set<std::uint64_t> RowsToMask(const Catalog& catalog, const StepLog& log) {
   if (!catalog.recipe.Reduces()) return rows;
   const std::vector<LoggedStep>& steps = log.steps();
   for (const Step step : log.source().aborted) rows.insert(log.Find(step)->row);
-  for (const Step step : log.unsummed()) {
+  for (const auto& [step, period] : log.unsummed()) {
+    const LoggedStep lost{.step = step, .dating = {.period = period}};
     const std::size_t next = log.CountBelow(step);
     for (const std::size_t beside : {next - 1, next}) {
-      if (beside < steps.size() && catalog.InOnePeriod(step, steps[beside].step)) {
+      if (beside < steps.size() && catalog.InOnePeriod(lost, steps[beside])) {
         rows.insert(steps[beside].row);
       }
     }

@@ -1,6 +1,7 @@
 #include "archive/series/publisher.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "archive/compression.h"
 #include "archive/fence.h"
@@ -33,7 +34,7 @@ Status OverwriteAlike(const fs::path& path, std::string_view text) {
 }  // namespace
 
 struct Publisher::Variable {
-  using Numbers = std::function<std::uint64_t(std::uint64_t row)>;
+  using Numbers = std::function<std::uint64_t(std::uint64_t place)>;  // Its bits, in C order.
 
   Variable(const ArraySpec& stored, const Dims& chunks, bool has_rows = true)
       : name(stored.name),
@@ -105,6 +106,22 @@ Publisher::Variable Publisher::CountOf(std::uint32_t series) const {
           }};
 }
 
+Publisher::Variable Publisher::MadeBounds() const {
+  Variable bounds({.name = catalog_.made_bounds,
+                   .dtype = DType::kFloat64,
+                   .shape = {log_.rows(), 2},
+                   .dims = {catalog_.axis, catalog_.made_bounds_axis}},
+                  {kNumbersInChunk / 2, 2});
+  const Series& time = *std::ranges::find_if(
+      catalog_.series, [&](const Series& one) { return one.declared.name == catalog_.time; });
+  bounds.numbers = [this, scale = TimeScaleOf(time.declared, {}).value()](std::uint64_t place) {
+    const std::span steps = log_.InRow(place / 2);
+    const Moment end = (place % 2 == 0 ? steps.front() : steps.back()).dating.interval.end;
+    return std::bit_cast<std::uint64_t>(static_cast<double>(scale.ValueOf(end)));
+  };
+  return bounds;
+}
+
 std::vector<Publisher::Variable> Publisher::Variables() const {
   const bool reduces = catalog_.recipe.Reduces();
   std::vector<Variable> all;
@@ -114,8 +131,9 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
     all.emplace_back(
         kStepCount, "number of steps in the period", catalog_.axis, log_.rows(),
         [this](std::uint64_t row) { return log_.IsMasked(row) ? 0 : log_.InRow(row).size(); });
-    all.back().node.attributes["whole_period"] = catalog_.recipe.period;
+    if (!catalog_.recipe.span) all.back().node.attributes["whole_period"] = catalog_.recipe.period;
   }
+  if (!catalog_.made_bounds.empty() && !catalog_.series.empty()) all.push_back(MadeBounds());
   for (std::uint32_t number = 0; number < catalog_.series.size(); ++number) {
     const Series& series = catalog_.series[number];
     for (std::size_t statistic = 0; statistic < series.variables.size(); ++statistic) {
@@ -149,19 +167,22 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
 Status Publisher::WriteNumbers(const Variable& variable, std::uint64_t first_row) const {
   const fs::path folder = archive_ / variable.name;
   Status status = launch::CreateFolders(folder);
-  const std::uint64_t chunks = DivideUp(log_.rows(), kNumbersInChunk);
-  for (std::uint64_t chunk = first_row / kNumbersInChunk; status && chunk < chunks; ++chunk) {
+  const std::uint64_t in_row = geometry::Elements(variable.shown.stored.shape);
+  const std::uint64_t end = log_.rows() * in_row;
+  const std::uint64_t chunks = DivideUp(end, kNumbersInChunk);
+  for (std::uint64_t chunk = first_row * in_row / kNumbersInChunk; status && chunk < chunks;
+       ++chunk) {
+    const fs::path file = folder / fmt::format("{}{}", chunk, in_row > 1 ? ".0" : "");
     std::vector<std::uint64_t> numbers(kNumbersInChunk);
     // Rows that are being taken back are still shown, so their numbers stay.
-    if (const Result<Bytes> before = LoadAll(folder / std::to_string(chunk))) {
+    if (const Result<Bytes> before = LoadAll(file)) {
       std::ignore = Decompress(*before, as_writable_bytes(std::span(numbers)));
     }
     const std::uint64_t first = chunk * kNumbersInChunk;
-    for (std::uint64_t row = first; row < std::min(first + kNumbersInChunk, log_.rows()); ++row) {
-      numbers[row - first] = variable.numbers(row);
+    for (std::uint64_t place = first; place < std::min(first + kNumbersInChunk, end); ++place) {
+      numbers[place - first] = variable.numbers(place);
     }
-    status = Save(folder / std::to_string(chunk),
-                  Compress(as_bytes(std::span(numbers)), sizeof(std::uint64_t)));
+    status = Save(file, Compress(as_bytes(std::span(numbers)), sizeof(std::uint64_t)));
   }
   return status.and_then([&] { return SyncFolder(folder); });
 }

@@ -33,6 +33,7 @@ class Publisher {
   [[nodiscard]] bool NeedsCount(std::uint32_t series) const;
   [[nodiscard]] bool ShowsTimesAsNumbers(std::uint32_t series) const;
   [[nodiscard]] Variable CountOf(std::uint32_t series) const;
+  [[nodiscard]] Variable MadeBounds() const;
   [[nodiscard]] Status WriteEmptyChunks(std::uint32_t number, std::size_t statistic) const;
   [[nodiscard]] Status Write(const Variable& variable) const;
   [[nodiscard]] Status WriteNumbers(const Variable& variable, std::uint64_t first_row) const;

@@ -5,7 +5,7 @@
 namespace sluice::archive {
 
 std::string_view NameOf(Statistic statistic) {
-  constexpr std::array<std::string_view, 4> kNames{"value", "mean", "min", "max"};
+  constexpr std::array<std::string_view, 5> kNames{"value", "mean", "min", "max", "sum"};
   return kNames.at(static_cast<std::size_t>(statistic));
 }
 
@@ -19,7 +19,9 @@ std::string Recipe::Describe() const {
   if (!takes_coordinates) text += " --no-coordinates";
   if (every != 1) text += fmt::format(" --every {}", every);
   if (!Reduces()) return text;
-  for (const Statistic each : statistics) text += fmt::format(" --{} {}", NameOf(each), period);
+  const std::string length = span ? std::string(NameOf(*span)) : std::to_string(period);
+  for (const Statistic each : statistics) text += fmt::format(" --{} {}", NameOf(each), length);
+  if (skips_missing) text += " --skip-missing";
   if (period_start) text += fmt::format(" --period-start {}", *period_start);
   return text;
 }

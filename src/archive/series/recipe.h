@@ -6,12 +6,17 @@
 #include <string>
 #include <vector>
 
-#include "sluice/model.h"
+#include "archive/time/calendar.h"
 
 namespace sluice::archive {
 
 // The numbers are part of the format.
-enum class Statistic : std::uint8_t { kValue, kMean, kMin, kMax };
+enum class Statistic : std::uint8_t { kValue, kMean, kMin, kMax, kSum };
+
+// Its values are floats, whatever the array's are.
+[[nodiscard]] inline bool IsAddedUp(Statistic statistic) {
+  return statistic == Statistic::kMean || statistic == Statistic::kSum;
+}
 
 // As in the command's options: "mean".
 [[nodiscard]] std::string_view NameOf(Statistic statistic);
@@ -24,6 +29,8 @@ struct Recipe {
   std::uint64_t period = 1;                              // The steps that make one row.
   std::optional<Step> period_start{};                    // None: the stream's first step.
   bool takes_coordinates = true;                         // Of `arrays`. See roles.h.
+  std::optional<Span> span{};  // In place of `period`: such a part of the calendar makes one row.
+  bool skips_missing = false;  // A statistic is of the values that are there.
 
   [[nodiscard]] bool Reduces() const { return statistics.front() != Statistic::kValue; }
   // A step is taken for such an array, and not for its coordinates.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/time/cell_methods.h"
 #include "archive/zarr.h"
 #include "dataset/roles.h"
 
@@ -19,13 +20,11 @@ bool DescribesElements(const Attribute& attribute) {
                   "flag_meanings", "valid_range", "valid_min", "valid_max"});
 }
 
-// As CF has it, after what the model did.
 void AddCellMethod(std::vector<Attribute>& attributes, const std::string& axis,
                    Statistic statistic) {
-  std::string methods =
-      fmt::format("{}: {}{}", axis, NameOf(statistic), statistic == Statistic::kMean ? "" : "imum");
-  const Attribute* const earlier = FindAttribute(attributes, "cell_methods");
-  if (earlier != nullptr) methods = fmt::format("{} {}", fmt::join(earlier->texts, " "), methods);
+  const std::string methods =
+      WithCellMethod(TextAttribute({.attributes = attributes}, "cell_methods"), axis,
+                     fmt::format("{}{}", NameOf(statistic), IsAddedUp(statistic) ? "" : "imum"));
   std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
   attributes.push_back(Attribute::Of("cell_methods", methods));
 }
@@ -63,7 +62,7 @@ bool HasNegativeScale(const ArraySpec& array) {
 
 void FitAttributes(const Catalog& catalog, const Series& series, Statistic statistic,
                    std::vector<Attribute>& attributes) {
-  if (statistic == Statistic::kMean) std::erase_if(attributes, DescribesElements);
+  if (IsAddedUp(statistic)) std::erase_if(attributes, DescribesElements);
   const auto is_its_bounds = [&](const Series& other) { return HasTrueBounds(series, other); };
   const auto is_its_owner = [&](const Series& other) { return HasTrueBounds(other, series); };
   std::erase_if(attributes, [&](const Attribute& each) {
@@ -74,6 +73,9 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
   const bool is_bounds = statistic == Statistic::kMean && !series.is_field &&
                          (series.spans || std::ranges::any_of(catalog.series, is_its_owner));
   if (is_bounds) return;
+  if (statistic == Statistic::kMean && series.declared.name == catalog.time &&
+      !catalog.made_bounds.empty())
+    attributes.push_back(Attribute::Of("bounds", catalog.made_bounds));
   AddUnitsOfOwner(catalog, series.declared, attributes);
   if (statistic != Statistic::kValue) AddCellMethod(attributes, catalog.axis, statistic);
 }

@@ -36,7 +36,12 @@ RestartPoints RestartPointsFor(const Recipe& recipe, const StepLog& log,
   constexpr std::size_t kLeastSteps = 48;
   const bool announces =
       !log.steps().empty() && log.steps().back().checkpoint != Checkpoint::kMaybe;
-  const std::size_t steps = std::max(2 * recipe.period, kLeastSteps);
+  std::size_t steps = 2 * recipe.period;
+  if (recipe.span && !log.steps().empty()) {
+    const std::uint64_t row = log.steps().back().row;
+    steps = log.InRow(row).size() + (row > 0 ? log.InRow(row - 1).size() : 0);
+  }
+  steps = std::max(steps, kLeastSteps);
   return {chosen.value_or(announces ? kCheckpoints : steps), chosen.value_or(steps)};
 }
 

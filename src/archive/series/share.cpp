@@ -4,6 +4,7 @@
 
 #include "archive/files.h"
 #include "archive/series/checked_file.h"
+#include "archive/series/dating.h"
 #include "archive/series/masked_rows.h"
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
@@ -16,7 +17,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-constexpr std::size_t kMostStatistics = 3;
+constexpr std::size_t kMostStatistics = 4;
 
 // A rewind may be meant to mend a damaged chunk. Its rows then count as missing, and its file is
 // kept.
@@ -65,12 +66,13 @@ class Share::Pass {
   }
 
   Status Reduce(std::deque<SourceStep>& sources) {
-    for (const Tile& tile : tiles_) sums_.emplace_back(catalog_.series[tile.series]);
+    for (const Tile& tile : tiles_)
+      sums_.emplace_back(catalog_.series[tile.series], catalog_.recipe);
     Status status = round_.summed_to ? LoadSums(*round_.summed_to) : Status();
     for (std::size_t each = 0; status && each < sources.size(); ++each) {
       const LoggedStep& step = round_.steps[each];
       if (step.row != row_) status = EndPeriod();
-      if (status) status = AddToSums(sources[each]);
+      if (status) status = AddToSums(sources[each], WeightOf(step.dating));
       if (status && step.has_sums) status = SaveSums(step);
     }
     return status && row_ < task_.end_row ? EndPeriod() : status;
@@ -93,9 +95,16 @@ class Share::Pass {
       values[each] = batch.back().In(buffer_);
       used += RoundUp(bytes, alignof(std::max_align_t));
     }
-    return source.Get(*client_, batch, buffer_, catalog_.recipe.Reduces()).map([&] {
-      return std::move(values);
-    });
+    Status status = source.Get(*client_, batch, buffer_, catalog_.recipe.Reduces());
+    auto chunk = batch.begin();
+    for (const Tile& tile : tiles_) {
+      const Series& series = catalog_.series[tile.series];
+      if (!status || !source.Find(series.declared.name)) continue;
+      const Chunk& got = *chunk++;
+      if (const std::optional<TimeScale>& scale = share_.scales_[tile.series])
+        status = ConvertTimes(source, got.array, series, *scale, got.In(buffer_));
+    }
+    return status.map([&] { return std::move(values); });
   }
 
   // The half of the buffer that Read does not reach.
@@ -145,11 +154,12 @@ class Share::Pass {
     });
   }
 
-  Status AddToSums(SourceStep& source) {
+  Status AddToSums(SourceStep& source, double weight) {
     return Read(source).map([&](const std::vector<ByteView>& values) {
       for (std::size_t tile = 0; tile < values.size(); ++tile) {
         const auto array = source.Find(catalog_.series[tiles_[tile].series].declared.name);
-        if (array) sums_[tile].Add(values[tile], source.manifest().declaration.arrays[*array]);
+        if (array)
+          sums_[tile].Add(values[tile], source.manifest().declaration.arrays[*array], weight);
       }
     });
   }
@@ -199,7 +209,10 @@ class Share::Pass {
 };
 
 Share::Share(fs::path archive, Catalog catalog)
-    : archive_(std::move(archive)), catalog_(std::move(catalog)), bundles_(BundlesOf(catalog_)) {
+    : archive_(std::move(archive)),
+      catalog_(std::move(catalog)),
+      bundles_(BundlesOf(catalog_)),
+      scales_(ScalesOf(catalog_)) {
   std::map<std::tuple<std::size_t, std::size_t, Bytes, bool>, std::shared_ptr<const ChunkForm>>
       known;
   for (const Series& series : catalog_.series) {

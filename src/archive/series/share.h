@@ -50,6 +50,7 @@ class Share {
   std::filesystem::path archive_;
   Catalog catalog_;
   std::vector<Bundle> bundles_;
+  std::vector<std::optional<TimeScale>> scales_;  // By series.
   // By series, and then by statistic.
   std::vector<std::shared_ptr<const Storage>> storages_;
   std::vector<std::vector<std::shared_ptr<const ChunkForm>>> forms_;

@@ -7,6 +7,7 @@
 #include "archive/survey.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "geometry/box.h"
 #include "protocol/declaration.h"
 
 namespace sluice::archive {
@@ -68,6 +69,15 @@ Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer
       });
 }
 
+Result<Bytes> SourceStep::GetAsPut(const Client& client, const ArraySpec& array) {
+  Bytes values(core::ArrayBytes(array));
+  const std::array whole{
+      Target{array.name, geometry::Whole(array.shape), array.dtype, values.data()}};
+  return OpenFor(client)
+      .and_then([&](const OpenStep& step) { return step.Get(whole, patience_); })
+      .map([&] { return std::move(values); });
+}
+
 Result<Statistics> SourceStep::GetStatistics(const Client& client, const std::string& array) {
   const std::array whole{Region{.array = array, .skips_marks = false}};
   return OpenFor(client)
@@ -81,7 +91,8 @@ Result<bool> SourceStep::HasLargeIntegers(const Client& client, std::size_t arra
   });
 }
 
-Result<bool> SourceStep::NoteTimes(const Client& client, std::span<Series> series) {
+Result<bool> SourceStep::NoteTimes(const Client& client, Catalog& catalog) {
+  std::vector<Series>& series = catalog.series;
   const auto times_of = [&](const std::string& array) -> Times* {
     const auto found =
         std::ranges::find_if(series, [&](const Series& one) { return one.declared.name == array; });
@@ -96,7 +107,13 @@ Result<bool> SourceStep::NoteTimes(const Client& client, std::span<Series> serie
           Times& times = *times_of(array);
           const Times before = times;
           times.misses_some = times.misses_some || found.misses_some;
-          if (!found.plain_units.empty()) times.plain_units = found.plain_units;
+          if (!found.plain_units.empty() && times.plain_units.empty()) {
+            // The step's times will be converted to the folder's units.
+            const std::vector<ArraySpec> all = catalog.Declared();
+            const std::string units =
+                TimeUnitsOf(*std::ranges::find(all, array, &ArraySpec::name), all);
+            times.plain_units = units.empty() ? found.plain_units : PlainUnits(units);
+          }
           changed = changed || times != before;
         }
         return changed;

@@ -29,12 +29,14 @@ class SourceStep {
   // No data may equal the mark, but with `masks_invalid` a value outside the valid range may.
   [[nodiscard]] Status Get(const Client& client, const Batch& batch, ByteSpan buffer,
                            bool masks_invalid = false);
+  // Of an array that has no holes, in its own type.
+  [[nodiscard]] Result<Bytes> GetAsPut(const Client& client, const ArraySpec& array);
   // Of all that was put of the array, its marks included.
   [[nodiscard]] Result<Statistics> GetStatistics(const Client& client, const std::string& array);
   // See large_integers.h.
   [[nodiscard]] Result<bool> HasLargeIntegers(const Client& client, std::size_t array);
   // Adds what the step shows to the `times` of each series. True if that has changed any.
-  [[nodiscard]] Result<bool> NoteTimes(const Client& client, std::span<Series> series);
+  [[nodiscard]] Result<bool> NoteTimes(const Client& client, Catalog& catalog);
 
  private:
   [[nodiscard]] Result<OpenStep> OpenFor(const Client& client);

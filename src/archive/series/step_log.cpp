@@ -34,6 +34,12 @@ StepLog::Stay StayFrom(const Json& json) {
           json.value("end", std::size_t{})};
 }
 
+Dating DatingFrom(const Json& line) {
+  if (!line.contains("when")) return {};
+  const Json& when = line["when"];
+  return {{when.at(0), when.at(1)}, when.at(2), when.at(3)};
+}
+
 }  // namespace
 
 // A file has a line for each step, and the folder's record says how much of that file counts.
@@ -69,7 +75,8 @@ Status StepLog::Load() {
     source_.missed = json.value("missed", decltype(Source::missed){});
     source_.is_named_by_model = json.value("is_named_by_model", false);
     source_.accepted_before = json.value("accepted_before", Step{});
-    unsummed_ = json.value("unsummed", std::set<Step>());
+    unsummed_ = json.value("unsummed_periods", decltype(unsummed_){});
+    for (const Step step : json.value("unsummed", std::set<Step>())) unsummed_.try_emplace(step);
     masked_ = json.value("masked", std::set<std::uint64_t>());
     if (json.contains("former")) former = StayFrom(json["former"]);
     return Line{json.at("length"), json.at("checksum")};
@@ -85,7 +92,8 @@ Status StepLog::Load() {
       const Json json = Json::parse(line);
       Note(line,
            {json.at("step"), json.at("fingerprint"), json.at("row"), json.value("sums", false),
-            json.value("checkpoint", Checkpoint::kMaybe), json.value("follows_unseen", false)},
+            json.value("checkpoint", Checkpoint::kMaybe), json.value("follows_unseen", false),
+            DatingFrom(json)},
            json.value("lacks", Lacking()));
     }
   } catch (const Json::exception& error) {
@@ -113,6 +121,8 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
     if (step.has_sums) json["sums"] = true;
     if (step.checkpoint != Checkpoint::kMaybe) json["checkpoint"] = step.checkpoint;
     if (step.follows_unseen) json["follows_unseen"] = true;
+    if (const auto& [interval, period, ends] = step.dating; step.dating != Dating{})
+      json["when"] = {interval.start, interval.end, period, ends};
     if (!lacking.empty()) json["lacks"] = lacking;
     if (!attributes.is_null()) json.update(attributes);
     const std::string line = json.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -130,7 +140,7 @@ Status StepLog::Append(const std::vector<Addition>& additions, std::uint64_t row
 
 Status StepLog::Shorten(std::size_t steps, std::uint64_t rows, std::size_t unsummed) {
   for (const LoggedStep& step : std::span(steps_).subspan(steps, unsummed)) {
-    unsummed_.insert(step.step);
+    unsummed_[step.step] = step.dating.period;
   }
   const bool loses_lines = steps < steps_.size();
   steps_.resize(steps);
@@ -236,7 +246,7 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"missed", source_.missed},
                                {"is_named_by_model", source_.is_named_by_model},
                                {"accepted_before", source_.accepted_before},
-                               {"unsummed", unsummed_},
+                               {"unsummed_periods", unsummed_},
                                {"masked", masked_}});
 }
 

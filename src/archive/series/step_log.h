@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "archive/record_json.h"
+#include "archive/time/clock.h"
 #include "io/descriptor.h"
 #include "protocol/terms.h"
 
@@ -24,6 +25,14 @@ enum class Checkpoint : std::uint8_t {
   kYes,
 };
 
+// When a step is, in an archive that goes by the calendar.
+struct Dating {
+  Interval interval{};
+  Moment period = 0;         // Its start.
+  bool ends_period = false;  // Without bounds, only the next step can show that.
+  bool operator==(const Dating&) const = default;
+};
+
 struct LoggedStep {
   Step step = 0;
   std::uint64_t fingerprint = 0;
@@ -31,6 +40,7 @@ struct LoggedStep {
   bool has_sums = false;  // Those of its period up to it were saved. They may have gone since.
   Checkpoint checkpoint = Checkpoint::kMaybe;
   bool follows_unseen = false;  // A step between it and the one before may have been a checkpoint.
+  Dating dating{};
 };
 
 class StepLog {
@@ -116,8 +126,8 @@ class StepLog {
   // Those that are in the chunks. The last steps may be of one more, which is still being summed.
   [[nodiscard]] std::uint64_t rows() const { return rows_; }
   [[nodiscard]] bool IsSumming() const { return !steps_.empty() && steps_.back().row == rows_; }
-  // See masked_rows.h.
-  [[nodiscard]] const std::set<Step>& unsummed() const { return unsummed_; }
+  // See masked_rows.h. Each has the period of its Dating.
+  [[nodiscard]] const std::map<Step, Moment>& unsummed() const { return unsummed_; }
   [[nodiscard]] bool IsMasked(std::uint64_t row) const { return masked_.contains(row); }
   [[nodiscard]] bool AnyMasked() const { return !masked_.empty(); }
   [[nodiscard]] std::size_t CountBelow(Step step) const;
@@ -150,7 +160,7 @@ class StepLog {
   std::set<Lacking> lackings_;  // A stream has few different ones.
   std::set<std::uint32_t> ever_lacking_;
   std::uint64_t rows_ = 0;
-  std::set<Step> unsummed_;
+  std::map<Step, Moment> unsummed_;
   std::set<std::uint64_t> masked_;
   Source source_;
 };

@@ -6,6 +6,7 @@
 
 #include "archive/files.h"
 #include "archive/large_integers.h"
+#include "archive/series/dating.h"
 #include "archive/series/intake.h"
 #include "archive/series/integer_marks.h"
 #include "archive/series/masked_rows.h"
@@ -91,7 +92,7 @@ Status SeriesStore::Append(const Arrival& arrival) {
       .and_then([&] { return MakeWay(arrival); })
       .and_then([&] { return Admit(arrival); })
       .and_then([&](Additions additions) {
-        return ReopenPeriod(steps.front().live().step).and_then([&] {
+        return ReopenPeriod(additions.front().step).and_then([&] {
           return Write(Plan(arrival, additions), steps, additions);
         });
       });
@@ -147,10 +148,13 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   Additions additions;
   bool has_new_times = false;
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
-    status = TakeIn(*step, arrival.client, catalog_).map([&](StepLog::Addition addition) {
+    status = TakeIn(*step, arrival.client, catalog_).and_then([&](StepLog::Addition addition) {
       additions.push_back(std::move(addition));
+      const LoggedStep& now = additions.back().step;
+      if (additions.size() > 1) return CheckFollows(catalog_, additions.rbegin()[1].step, now);
+      return is_first ? Status() : CheckFollows(catalog_, log_.steps().back(), now);
     });
-    status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_.series); })
+    status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_); })
                  .map([&](bool changed) { has_new_times = has_new_times || changed; });
   }
   const auto hidden_before = catalog_.series | std::views::transform(&Series::hides_mark);
@@ -193,10 +197,10 @@ Status SeriesStore::MakeFolders(std::span<const Series> added, const Arrival& ar
 }
 
 // If its sums are gone, the short period stays as it is, and the rest of it makes another.
-Status SeriesStore::ReopenPeriod(Step next) {
+Status SeriesStore::ReopenPeriod(const LoggedStep& next) {
   if (log_.steps().empty() || log_.IsSumming()) return {};
   const LoggedStep& last = log_.steps().back();
-  if (!catalog_.InOnePeriod(last.step, next) || !HasSums(folder_, last)) return {};
+  if (!catalog_.InOnePeriod(last, next) || !HasSums(folder_, last)) return {};
   return log_.Shorten(log_.steps().size(), last.row).and_then([&] {
     return publisher_.ShowAfresh();
   });
@@ -216,9 +220,9 @@ Round SeriesStore::Plan(const Arrival& arrival, Additions& additions) const {
     if (step.follows_unseen && each > 0) {
       round.steps.back().has_sums = additions[each - 1].step.has_sums = true;
     }
-    if (is_summing && !catalog_.InOnePeriod(last.step, step.step)) ++round.end_row;
+    if (is_summing && !catalog_.InOnePeriod(last, step)) ++round.end_row;
     step.row = round.end_row;
-    is_summing = !catalog_.EndsPeriod(step.step);
+    is_summing = !catalog_.EndsPeriod(step);
     if (!is_summing) ++round.end_row;
     step.checkpoint = CheckpointOf(steps[each].manifest().declaration, last.checkpoint);
     step.has_sums = is_summing && (step.checkpoint != Checkpoint::kNo || each + 1 == steps.size());
@@ -257,6 +261,7 @@ Status SeriesStore::Write(Round round, std::deque<SourceStep>& steps, const Addi
 }
 
 void SeriesStore::TellShortPeriods(const Round& round) const {
+  if (catalog_.recipe.span) return;
   for (std::uint64_t row = round.first_row; row < round.end_row; ++row) {
     const std::span steps = log_.InRow(row);
     if (steps.size() == catalog_.recipe.period || log_.IsMasked(row)) continue;
@@ -339,6 +344,8 @@ Status SeriesStore::DropArrays(std::span<const Series> dropped) {
     }
     if (status && !series.coordinate) status = Remove(folder_ / series.count_variable);
   }
+  if (status && catalog_.series.empty() && !catalog_.made_bounds.empty())
+    status = Remove(folder_ / std::exchange(catalog_.made_bounds, ""));
   return status.and_then([&] { return SyncFolder(folder_); }).and_then([&] {
     return catalog_.Write(folder_);
   });

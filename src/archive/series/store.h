@@ -58,7 +58,7 @@ class SeriesStore {
   void Begin(const SourceStep& first, const StreamView& view);
   [[nodiscard]] Result<Additions> Admit(const Arrival& arrival);
   [[nodiscard]] Status MakeFolders(std::span<const Series> added, const Arrival& arrival) const;
-  [[nodiscard]] Status ReopenPeriod(Step next);
+  [[nodiscard]] Status ReopenPeriod(const LoggedStep& next);
   [[nodiscard]] Round Plan(const Arrival& arrival, Additions& additions) const;
   [[nodiscard]] Status Write(Round round, std::deque<SourceStep>& steps,
                              const Additions& additions);

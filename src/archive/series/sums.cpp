@@ -34,9 +34,9 @@ DType PartType(DType stored, const ArraySpec& declared) {
 
 template <class T>
 void AddUp(std::span<const T> values, const std::vector<Bytes>& missing, std::size_t parts,
-           bool is_first, std::span<double> sums) {
-  if (is_first) std::ranges::fill(sums, -0.0);
-  for (std::size_t at = 0; at < values.size(); ++at) sums[at] += static_cast<double>(values[at]);
+           double weight, std::span<double> sums) {
+  for (std::size_t at = 0; at < values.size(); ++at)
+    sums[at] += weight * static_cast<double>(values[at]);
   for (const Bytes& bytes : missing) {
     const std::span mark = As<const T>(bytes);
     if (parts == 1) {
@@ -50,6 +50,15 @@ void AddUp(std::span<const T> values, const std::vector<Bytes>& missing, std::si
       if (values[at] == mark[0] && values[at + 1] == mark[1]) sums[at] = sums[at + 1] = kNoSum;
     }
   }
+}
+
+// With NaN for what is missing.
+template <class T>
+std::vector<double> AsDoubles(std::span<const T> values, const std::vector<Bytes>& missing,
+                              std::size_t parts) {
+  std::vector<double> plain(values.size(), -0.0);
+  AddUp(values, missing, parts, 1, plain);
+  return plain;
 }
 
 // Each pair of numbers is an interval, whose ends may be in either order.
@@ -100,12 +109,17 @@ void KeepExtremes(std::span<const T> values, const std::vector<Bytes>& missing, 
 
 }  // namespace
 
-Sums::Sums(const Series& series)
+Sums::Sums(const Series& series, const Recipe& recipe)
     : spans_(series.spans),
       once_spanned_(series.once_spanned),
       least_(series.descends ? Statistic::kMax : Statistic::kMin),
       statistics_(series.statistics),
-      fill_(series.form.fill) {
+      fill_(series.form.fill),
+      weighs_(recipe.span && !spans_),
+      skips_(recipe.skips_missing && !spans_ && statistics_.front() != Statistic::kValue) {
+  const long double scale = FirstNumberOf(series.declared, "scale_factor", 1);
+  if (scale != 0)
+    offset_ = static_cast<double>(FirstNumberOf(series.declared, "add_offset", 0) / scale);
   const Storage storage = series.storage();
   part_type_ = PartType(storage.dtype(), series.declared);
   is_bool_ = series.declared.dtype == DType::kBool;
@@ -117,10 +131,10 @@ Sums::Sums(const Series& series)
   WithRealType(part_type_, [&]<class T>(T) {
     std::erase_if(missing_, [](const Bytes& mark) { return std::isnan(As<const T>(mark)[0]); });
   });
-  for (const Statistic statistic : statistics_) {
-    const DType total = statistic == Statistic::kMean ? DType::kFloat64 : part_type_;
-    totals_.emplace_back(geometry::Elements(series.tile) * parts_ * SizeOf(total));
-  }
+  const std::size_t numbers = geometry::Elements(series.tile) * parts_;
+  while (totals_.size() < statistics_.size())
+    totals_.emplace_back(numbers * SizeOf(TypeOfTotal(totals_.size())));
+  weights_.resize(skips_ ? numbers : 1);
 }
 
 // Some compilers write true as another byte than 1.
@@ -134,69 +148,136 @@ Bytes Sums::OnesAndZeros(ByteView tile) const {
   return plain;
 }
 
-void Sums::Add(ByteView tile, const ArraySpec& array) {
+void Sums::Add(ByteView tile, const ArraySpec& array, double weight) {
   Bytes mended = is_bool_ ? OnesAndZeros(tile) : Bytes();
   if (const std::optional<ValidRange> valid = ValidRange::Of(array)) {
     mended.assign(tile.begin(), tile.end());
     valid->MarkOthers(part_type_, fill_, mended);
   }
   if (!mended.empty()) tile = mended;
-  const bool is_first = steps_++ == 0;
-  WithRealType(part_type_, [&]<class T>(T) {
-    const std::span values = As<const T>(tile);
+  if (steps_ == 0) {
+    std::ranges::fill(weights_, 0);
     for (std::size_t each = 0; each < statistics_.size(); ++each) {
-      Bytes& total = totals_[each];
-      if (statistics_[each] == Statistic::kMean && (spans_ || has_old_spans_) && !is_first) {
-        std::vector<double> ends(values.size());
-        AddUp(values, missing_, parts_, true, ends);
-        (spans_ ? WidenSpans : DropMoved)(ends, As<double>(total));
-      } else if (statistics_[each] == Statistic::kMean) {
-        AddUp(values, missing_, parts_, is_first, As<double>(total));
-      } else if (is_first) {
-        std::ranges::copy(tile, total.begin());
-      } else if (statistics_[each] == Statistic::kValue) {
-        continue;  // A period has the text of its first step.
-      } else if (statistics_[each] == least_) {
-        KeepExtremes(values, missing_, std::less(), As<T>(total));
+      if (IsAddedUp(statistics_[each])) {
+        std::ranges::fill(As<double>(totals_[each]), -0.0);
       } else {
-        KeepExtremes(values, missing_, std::greater(), As<T>(total));
+        std::ranges::copy(tile, totals_[each].begin());
       }
     }
+  }
+  if (!weighs_) weight = 1;
+  WithRealType(part_type_, [&]<class T>(T) {
+    skips_ ? AddPresent(As<const T>(tile), weight) : AddWhole(As<const T>(tile), weight);
   });
+  ++steps_;
+}
+
+// A period has the text of its first step.
+template <class T>
+void Sums::AddWhole(std::span<const T> values, double weight) {
+  weights_[0] += weight;
+  for (std::size_t each = 0; each < statistics_.size(); ++each) {
+    Bytes& total = totals_[each];
+    if (statistics_[each] == Statistic::kMean && (spans_ || has_old_spans_) && steps_ > 0) {
+      (spans_ ? WidenSpans : DropMoved)(AsDoubles(values, missing_, parts_), As<double>(total));
+    } else if (IsAddedUp(statistics_[each])) {
+      AddUp(values, missing_, parts_, statistics_[each] == Statistic::kMean ? weight : 1,
+            As<double>(total));
+      if (statistics_[each] != Statistic::kSum || steps_ == 0 || offset_ == 0) continue;
+      for (std::size_t at = 0; at < values.size(); at += parts_) As<double>(total)[at] += offset_;
+    } else if (steps_ == 0 || statistics_[each] == Statistic::kValue) {
+      continue;
+    } else if (statistics_[each] == least_) {
+      KeepExtremes(values, missing_, std::less(), As<T>(total));
+    } else {
+      KeepExtremes(values, missing_, std::greater(), As<T>(total));
+    }
+  }
+}
+
+template <class T>
+void Sums::AddPresent(std::span<const T> values, double weight) {
+  std::vector<double> plain = AsDoubles(values, missing_, parts_);
+  for (std::size_t at = 0; parts_ == 2 && at < plain.size(); at += 2) {
+    if (std::isnan(plain[at]) || std::isnan(plain[at + 1])) plain[at] = plain[at + 1] = kNoSum;
+  }
+  const auto for_each_present = [&](auto use) {
+    for (std::size_t at = 0; at < plain.size(); ++at) {
+      if (!std::isnan(plain[at])) use(at);
+    }
+  };
+  for (std::size_t each = 0; each < statistics_.size(); ++each) {
+    const std::span sums = As<double>(totals_[each]);
+    const std::span best = As<T>(totals_[each]);
+    const bool keeps_least = statistics_[each] == least_;
+    if (statistics_[each] == Statistic::kMean) {
+      for_each_present([&](std::size_t at) { sums[at] += weight * plain[at]; });
+    } else if (statistics_[each] == Statistic::kSum) {
+      for_each_present([&](std::size_t at) {
+        sums[at] += plain[at] + (weights_[at] > 0 && at % parts_ == 0 ? offset_ : -0.0);
+      });
+    } else {
+      for_each_present([&](std::size_t at) {
+        if (weights_[at] == 0 || (keeps_least ? values[at] < best[at] : values[at] > best[at]))
+          best[at] = values[at];
+      });
+    }
+  }
+  for_each_present([&](std::size_t at) { weights_[at] += weight; });
 }
 
 ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
   if (steps_ == 0) return {};
-  if (statistics_[statistic] != Statistic::kMean) return totals_[statistic];
+  if (!IsAddedUp(statistics_[statistic])) return totals_[statistic];
+  const bool divides = statistics_[statistic] == Statistic::kMean && !spans_ && !has_old_spans_;
   const auto divided = [&]<class T>(T) -> ByteView {
     const std::span sums = As<const double>(totals_[statistic]);
-    const std::span means = As<T>(scratch).first(sums.size());
-    const double steps = spans_ || has_old_spans_ ? 1 : static_cast<double>(steps_);
-    std::ranges::transform(sums, means.begin(),
-                           [=](double sum) { return static_cast<T>(sum / steps); });
-    return as_bytes(means);
+    const std::span row = As<T>(scratch).first(sums.size());
+    const auto result = [=](double sum, double weight) {
+      return static_cast<T>(weight == 0 ? kNoSum : sum / (divides ? weight : 1));
+    };
+    if (skips_) {
+      std::ranges::transform(sums, weights_, row.begin(), result);
+    } else {
+      std::ranges::transform(sums, row.begin(),
+                             [&, all = weights_[0]](double sum) { return result(sum, all); });
+    }
+    return as_bytes(row);
   };
   return TypeOfMean(part_type_) == DType::kFloat32 ? divided(float{}) : divided(double{});
 }
 
+DType Sums::TypeOfTotal(std::size_t statistic) const {
+  return IsAddedUp(statistics_[statistic]) ? DType::kFloat64 : part_type_;
+}
+
 Sums::Saved Sums::Save() const {
   Saved saved{steps_};
-  for (std::size_t each = 0; steps_ > 0 && each < totals_.size(); ++each) {
-    const DType total = statistics_[each] == Statistic::kMean ? DType::kFloat64 : part_type_;
-    const ByteView frame = Compress(totals_[each], SizeOf(total), Compressor::kLz4);
+  const auto add_frame = [&](ByteView values, DType dtype) {
+    const ByteView frame = Compress(values, SizeOf(dtype), Compressor::kLz4);
     saved.frames.emplace_back(frame.begin(), frame.end());
-  }
+  };
+  for (std::size_t each = 0; steps_ > 0 && each < totals_.size(); ++each)
+    add_frame(totals_[each], TypeOfTotal(each));
+  if (steps_ > 0 && (weighs_ || skips_)) add_frame(as_bytes(std::span(weights_)), DType::kFloat64);
   if (once_spanned_ && !has_old_spans_) saved.frames.emplace_back();
   return saved;
 }
 
-// Where release 0.5.0 kept spans, one more frame, which is empty, says that these are sums.
+// The weights follow the totals, unless the number of steps tells them. Where release 0.5.0 kept
+// spans, one more frame, which is empty, says that these are sums.
 bool Sums::Restore(const Saved& saved) {
   steps_ = saved.steps;
   if (steps_ == 0) return true;
   std::span frames(saved.frames);
   has_old_spans_ = once_spanned_ && frames.size() <= totals_.size();
   if (once_spanned_ && !has_old_spans_) frames = frames.first(frames.size() - 1);
+  weights_[0] = static_cast<double>(steps_);
+  if (weighs_ || skips_) {
+    if (frames.empty() || !Decompress(frames.back(), as_writable_bytes(std::span(weights_))))
+      return false;
+    frames = frames.first(frames.size() - 1);
+  }
   return std::ranges::equal(frames, totals_, Decompress);
 }
 

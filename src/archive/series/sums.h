@@ -1,7 +1,7 @@
 // The running sums, minima and maxima of one tile over one period.
 //
 // An element that is missing in any step is missing in the result, so all the others are of the
-// same number of steps.
+// same steps. If the recipe skips what is missing, each element has a weight of its own.
 #pragma once
 
 #include "archive/series/catalog.h"
@@ -15,10 +15,11 @@ class Sums {
     std::vector<Bytes> frames{};  // One for each statistic, unless there are no steps. See Restore.
   };
 
-  explicit Sums(const Series& series);
+  Sums(const Series& series, const Recipe& recipe);
 
-  // `tile` is as the series' Storage has it, and `array` as its step declares it.
-  void Add(ByteView tile, const ArraySpec& array);
+  // `tile` is as the series' Storage has it, and `array` as its step declares it. The weight
+  // is for means by the calendar.
+  void Add(ByteView tile, const ArraySpec& array, double weight);
   void Clear() {
     steps_ = 0;
     has_old_spans_ = false;
@@ -32,6 +33,11 @@ class Sums {
 
  private:
   [[nodiscard]] Bytes OnesAndZeros(ByteView tile) const;
+  template <class T>
+  void AddWhole(std::span<const T> values, double weight);
+  template <class T>
+  void AddPresent(std::span<const T> values, double weight);
+  [[nodiscard]] DType TypeOfTotal(std::size_t statistic) const;
 
   bool is_bool_ = false;
   bool spans_;
@@ -44,6 +50,12 @@ class Sums {
   Bytes fill_;
   std::vector<Bytes> missing_;  // The elements that stand for none, but for NaN.
   std::vector<Bytes> totals_;   // One for each statistic. Sums are float64.
+  bool weighs_;
+  bool skips_;
+  // Of the steps so far: for each part of an element if it skips, and otherwise one for all.
+  std::vector<double> weights_;
+  // A reader adds `add_offset` to a sum once, but it belongs to each step. This is it, as stored.
+  double offset_ = 0;
   std::uint64_t steps_ = 0;
 };
 

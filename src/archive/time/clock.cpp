@@ -27,18 +27,18 @@ bool HoldsNumbers(const ArraySpec& array, std::uint64_t count) {
          array.dtype != DType::kText;
 }
 
-long double FirstNumberOf(const ArraySpec& array, std::string_view name, long double otherwise) {
-  const Attribute* const found = FindAttribute(array.attributes, name);
-  if (found == nullptr || found->numbers.empty()) return otherwise;
-  return packing::RealOf(found->dtype, ByteView(found->numbers).first(SizeOf(found->dtype)));
-}
-
 }  // namespace
 
 std::string TextAttribute(const ArraySpec& array, std::string_view name) {
   if (name == "units" && !array.units.empty()) return array.units;
   const Attribute* const found = FindAttribute(array.attributes, name);
   return found != nullptr ? boost::trim_copy(boost::join(found->texts, " ")) : "";
+}
+
+long double FirstNumberOf(const ArraySpec& array, std::string_view name, long double otherwise) {
+  const Attribute* const found = FindAttribute(array.attributes, name);
+  if (found == nullptr || found->numbers.empty()) return otherwise;
+  return packing::RealOf(found->dtype, ByteView(found->numbers).first(SizeOf(found->dtype)));
 }
 
 std::string TimeUnitsOf(const ArraySpec& array, Arrays all) {

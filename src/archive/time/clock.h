@@ -9,6 +9,8 @@ using Arrays = std::span<const ArraySpec>;
 
 // Empty if it has no such attribute. "units" are also those that it declares.
 [[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
+[[nodiscard]] long double FirstNumberOf(const ArraySpec& array, std::string_view name,
+                                        long double otherwise);
 
 // Those of bounds are their owner's, unless they have their own.
 [[nodiscard]] std::string TimeUnitsOf(const ArraySpec& array, Arrays all);
@@ -21,6 +23,7 @@ using Arrays = std::span<const ArraySpec>;
 struct Interval {
   Moment start = 0;
   Moment end = 0;
+  bool operator==(const Interval&) const = default;
   // This decides its period, since many models stamp a mean with its end.
   [[nodiscard]] Moment middle() const { return start + (end - start) / 2; }
 };

@@ -115,23 +115,33 @@ class Model:
 
 
 class DatedModel(Model):
-    """It also has a true time, a text, a grid, and a fixed number that each attempt changes."""
+    """It also has a true time, a text, a grid, and a fixed number that each attempt changes.
+
+    Each attempt also counts its time from another date.
+    """
 
     GRID = np.arange(6.0).reshape(2, 3)
     hours = 1  # Of a step.
+    has_bounds = False
     gave_grid: sluice.Writer | None = None
 
     def send(self, step: int, arrays: list[sluice.Array], fields: Fields) -> None:
-        described = (
-            sluice.Array("clock", "float64", units="hours since 2000-01-01"),
+        day = 1 + self.attempt % 3
+        start = self.hours * step - 24.0 * (day - 1)
+        bounds = {"bounds": "ends"} if self.has_bounds else {}
+        described = [
+            sluice.Array("clock", "float64", units=f"hours since 2000-01-{day}", attrs=bounds),
             sluice.Array("label", "text", 12, dims="letters"),
             sluice.Array("grid", "float64", self.GRID.shape, dims=("y", "x"), fixed=True),
             sluice.Array("leg", "int32", fixed=True),
-        )
+        ]
         more = {
-            "clock": np.array(float(self.hours * step)),
+            "clock": np.array(start),
             "label": np.array(f"{step} of {self.attempt}"),
         }
+        if self.has_bounds:
+            described.append(sluice.Array("ends", "float64", 2, dims="two"))
+            more["ends"] = np.array([start, start + self.hours])
         if self.gave_grid is not self.writer:
             more |= {"grid": self.GRID, "leg": np.array(self.attempt, np.int32)}
             self.gave_grid = self.writer
@@ -140,6 +150,9 @@ class DatedModel(Model):
     def check_more(self, store: xarray.Dataset) -> None:
         """A row has the text and the fixed values of its first step."""
         assert store.step.dims == ("clock",)
+        hours = (store.clock - np.datetime64("2000-01-01")) / np.timedelta64(1, "h")
+        middles = store.step + (store.get("step_count", 1) - 1) / 2
+        np.testing.assert_array_equal(hours, self.hours * middles)
         np.testing.assert_array_equal(store.grid, self.GRID)
         names = [str(name) for name in store.variables if str(name).startswith("leg_from_")]
         legs = {int(name.removeprefix("leg_from_")): name for name in names} | {0: "leg"}
@@ -148,7 +161,7 @@ class DatedModel(Model):
             assert store[legs[max(n for n in legs if n <= step)]] == self.history[step]
 
 
-def reducing(period: int) -> list[object]:
+def reducing(period: object) -> list[object]:
     return ["--mean", period, "--min", period, "--max", period]
 
 

@@ -22,7 +22,7 @@ Action = Callable[[], None]
 
 SEED = int(os.environ.get("SLUICE_ARCHIVE_SEED", "0"))
 PERIOD = 4
-MEANS = [*reducing(PERIOD), "--group", "means", "--restart-points", 1000]
+MEANS = ["--group", "means", "--restart-points", 1000]
 
 
 class Chain:
@@ -31,6 +31,9 @@ class Chain:
         self.cluster: LocalCluster = lab.up("--nodes", 3, name="job-0")
         self.model = DatedModel(self.cluster, consumers={"archive": 1, "means": 1})
         self.model.hours = 24 // PERIOD
+        # The two give the same rows, though only the first knows a period's last step as such.
+        self.period = "day" if seed % 2 else PERIOD
+        self.model.has_bounds = seed % 4 == 1
         self.archivers: list[Archiver] = []
         self.exports: list[str] = []
         self.released: set[int] = set()  # By `time`, which names a step and its attempt.
@@ -42,7 +45,7 @@ class Chain:
     def start(self) -> None:
         self.archivers = self.archivers or [
             Archiver(self.lab, "--replace"),
-            Archiver(self.lab, "--replace", *MEANS, to="means"),
+            Archiver(self.lab, "--replace", *reducing(self.period), *MEANS, to="means"),
         ]
 
     def kill(self) -> None:

@@ -5,6 +5,7 @@
 
 import os
 import sys
+from collections import ChainMap
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -20,7 +21,15 @@ from lab import BUILD, Cluster, Lab, expect, run
 from lab.netcdf_files import convert, loaded
 
 STEPS, PERIOD = 4, 2
+SOME = 40  # Of the fields, for the archive that has the most variables of each.
+STATISTICS = "mean", "min", "max", "sum"
 ABSENT = np.full(LENGTH, np.nan)
+# Where the steps begin and end. Each period is a day.
+HOURS = [0, 6, 24, 40, 48]
+CLOCK = [
+    sluice.Array("time", "float64", units="hours since 2000-01-01", attrs={"bounds": "ends"}),
+    sluice.Array("ends", "float64", 2, dims="two"),
+]
 Meanings = dict[str, tuple[sluice.Array, NDArray[Any]]]
 
 
@@ -28,10 +37,11 @@ def put(cluster: Cluster, fields: list[Field], steps: range) -> None:
     with cluster.connect().writer("s") as writer:
         for step in steps:
             rows = [(each.array, row) for each in fields if (row := each.rows[step])]
-            groups = dict.fromkeys(["live", "steps", "means", "extremes"], 1)
-            layout = sluice.Declaration([array for array, _ in rows], consumers=groups)
+            groups = dict.fromkeys(["live", "steps", "means", "extremes", "days"], 1)
+            layout = sluice.Declaration([*CLOCK, *(array for array, _ in rows)], consumers=groups)
             due = {a.name: row.put for a, row in rows if step == steps[0] or not a.fixed}
-            writer.put(step, due, layout)
+            ends = np.array(HOURS[step : step + 2], float)
+            writer.put(step, due | {"time": ends.mean(), "ends": ends}, layout)
 
 
 def in_step(fields: list[Field], step: int) -> Meanings:
@@ -52,6 +62,23 @@ def reduced(fields: list[Field], statistic: str) -> Meanings:
         had = [[row.counted for row in rows if row] or [ABSENT] for rows in periods]
         name = f"{each.array.name}_{statistic}".removesuffix("_mean")
         meanings[name] = each.array, np.array([getattr(np, statistic)(rows, 0) for rows in had])
+    return meanings
+
+
+def of_present(fields: list[Field], statistic: str) -> Meanings:
+    """By the day, of the values that are there. A mean weighs them by their hours."""
+    meanings = {}
+    for each in fields:
+        rows = np.array([row.counted if row else ABSENT for row in each.rows])
+        days = np.ma.masked_where(np.isnan(rows), rows).reshape(-1, PERIOD, LENGTH)
+        hours = np.diff(HOURS).reshape(-1, PERIOD, 1) * ~np.ma.getmaskarray(days)
+        wanted = (
+            (days * hours).sum(1) / hours.sum(1)
+            if statistic == "mean"
+            else getattr(days, statistic)(1)
+        )
+        name = f"{each.array.name}_{statistic}".removesuffix("_mean")
+        meanings[name] = each.array, wanted.filled(np.nan)
     return meanings
 
 
@@ -88,10 +115,12 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
     real = [each for each in fields if each.array.dtype.kind != "c"]
     fixed = [dice.fixed_field(f"f{number}", STEPS) for number in range(30)]
     names = ",".join(each.array.name for each in real + fixed)
+    some = ",".join(each.array.name for each in real[:SOME] + fixed)
     recipes: dict[str, list[object]] = {
         "steps": [],
         "means": ["--mean", PERIOD],
         "extremes": ["--mean", PERIOD, "--min", PERIOD, "--max", PERIOD, "--arrays", names],
+        "days": ["--skip-missing", "--arrays", some, *(f"--{each}=day" for each in STATISTICS)],
     }
     cluster = lab.up()
     for steps in range(1), range(1, STEPS):  # So the archives go on from what they have recorded.
@@ -104,6 +133,7 @@ def test_drawn_fields_mean_the_same_everywhere(lab: Lab, seed: int) -> None:
         "steps": along_steps(fields),
         "means": reduced(fields, "mean"),
         "extremes": reduced(real, "mean") | reduced(real, "min") | reduced(real, "max"),
+        "days": dict(ChainMap(*(of_present(real[:SOME], each) for each in STATISTICS))),
     }
     stores = {name: meanings | in_step(fixed, 0) for name, meanings in stores.items()}
     fields += fixed
