@@ -166,7 +166,7 @@ class Archive {
     for (const auto& [statistic, period] : periods_) {
       if (period != periods_.begin()->second) {
         throw CLI::ValidationError(
-            "--mean, --min, --max and --sum share the rows, so they need the same period. For "
+            "--mean, --min, --max and --sum share the rows, so they need the same N or period. For "
             "another, run a second archive with its own --to and --group");
       }
       recipe_.statistics.push_back(statistic);
@@ -230,7 +230,7 @@ class Convert {
   std::string folder_;
   std::string file_;
   convert::Choices choices_;
-  archive::Options options_{.tell = Tell};
+  archive::Options options_{.patience = 10min, .tell = Tell};
 };
 
 class Export {

@@ -22,6 +22,10 @@ class Conversion {
   // An end from before the start may be that of the last job, whose successor is about to begin.
   Status Follow() {
     const std::uint64_t earlier_end = Touched(archive::EndFileOf);
+    if (earlier_end != 0) {
+      if (Status updated = Update(/*is_last=*/true); !updated) return updated;
+      options_.tell("The archive's stream had ended. Waiting, in case it goes on: see --wait");
+    }
     std::uint64_t touched = 0;
     for (Instant seen_at_work = Clock::now();;) {
       if (const std::uint64_t now = Touched(archive::LockFileOf);

@@ -65,12 +65,14 @@ class Planner {
         shown.dims.insert(shown.dims.begin(), axis_);
         shown.shape.insert(shown.shape.begin(), rows_.size());
       }
-      const bool is_axis = dataset::IsNamedAfterItsAxis(shown) || IsBounds(array);
+      const bool is_axis = dataset::IsNamedAfterItsAxis(shown) || IsBounds(array) ||
+                           (shown.shape.empty() && coordinates_.contains(array.name));
       if (are_reduced_) MendCellMethods(shown, is_axis || only_row);
-      if (array.name != axis_ && TextAttribute(array, "axis") == "T" && are_reduced_)
-        SetText(shown, "axis", "");
+      const bool is_extreme_time = IsExtremeOfTime(array);
+      if (is_extreme_time) SetText(shown, "axis", "");
       const bool counts_steps = CountsSteps(array);
-      if (counts_steps && !is_axis) SetText(shown, "cdi", "ignore");  // CDO would see a field.
+      if ((counts_steps || is_extreme_time) && !is_axis)
+        SetText(shown, "cdi", "ignore");  // CDO would see a field.
       if (counts_steps && source_.archive()->rows.back().last <= INT32_MAX)
         shown.dtype = DType::kInt32;
       return Column{array, {shown, is_axis}, only_row, shown.dtype != array.dtype};
@@ -82,6 +84,13 @@ class Planner {
     return coordinates_.contains(array.name) &&
            std::ranges::any_of(all_.arrays, [&](const ArraySpec& owner) {
              return dataset::HasAsBounds(owner, array.name);
+           });
+  }
+
+  [[nodiscard]] bool IsExtremeOfTime(const ArraySpec& array) const {
+    return array.name != axis_ &&
+           std::ranges::any_of(source_.archive()->shown.variables, [&](const auto& each) {
+             return each.array && each.array->name == axis_ && each.stored.name == array.name;
            });
   }
 

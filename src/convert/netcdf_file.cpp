@@ -59,6 +59,7 @@ Status NetcdfFile::PutAttributes(int file, int variable,
 // netCDF may spell a name in another way, which HDF5 then knows it by.
 Status NetcdfFile::Define(int file, const Header& header, std::vector<std::string>& names) const {
   std::map<std::string, int> dimensions;
+  std::map<std::string, std::uint64_t> lengths;
   Status status =
       CheckNetcdf(calls_.nc_def_dim(file, header.axis.c_str(), 0, &dimensions[header.axis]),
                   Quoted(header.axis));
@@ -67,8 +68,9 @@ Status NetcdfFile::Define(int file, const Header& header, std::vector<std::strin
     std::vector<int> axes;
     for (const std::string& dim : spec.dims) {
       const auto [known, is_new] = dimensions.try_emplace(dim);
-      if (is_new && code == 0)
-        code = calls_.nc_def_dim(file, dim.c_str(), spec.shape[axes.size()], &known->second);
+      const std::uint64_t length = spec.shape[axes.size()];
+      if (lengths.try_emplace(dim, length).first->second != length) code = kNameInUse;
+      if (is_new && code == 0) code = calls_.nc_def_dim(file, dim.c_str(), length, &known->second);
       axes.push_back(known->second);
     }
     int id = 0;
@@ -81,16 +83,15 @@ Status NetcdfFile::Define(int file, const Header& header, std::vector<std::strin
       code = calls_.nc_def_var_deflate(file, id, 1, 1, header.deflate);
     std::array<char, kLongestName + 1> name{};
     if (code == 0) code = calls_.nc_inq_varname(file, id, name.data());
-    names.push_back((dimensions.contains(spec.name) && (axes.empty() || spec.dims[0] != spec.name)
-                         ? "_nc4_non_coord_"
-                         : "") +
-                    std::string(name.data()));
+    names.emplace_back(name.data());
     if (status) status = CheckNetcdf(code, "the variable " + Quoted(spec.name));
     if (status) status = PutAttributes(file, id, spec.attributes);
   }
   if (status) status = PutAttributes(file, kGlobal, header.attributes);
   for (int id = 0; status && id < std::ssize(header.variables); ++id) {
     const auto& [spec, chunk, value] = header.variables[id];
+    if (dimensions.contains(spec.name) && (chunk.empty() || spec.dims[0] != spec.name))
+      names[id].insert(0, "_nc4_non_coord_");
     if (chunk.empty())
       status = CheckNetcdf(calls_.nc_put_var(file, id, value.data()), Quoted(spec.name));
   }

@@ -88,14 +88,17 @@ Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archi
   if (!archive->rows.empty()) {
     status = Source::Of(archive)
                  .and_then([&](Source opened) {
-                   return source.emplace(std::move(opened)).Split(choices_.per);
+                   const bool awaits_time = !is_last && !opened.clock();
+                   return source.emplace(std::move(opened))
+                       .Split(awaits_time ? std::nullopt : choices_.per);
                  })
                  .map([&](std::map<std::string, Rows> split) { files = std::move(split); });
   }
   const auto is_due = [&](const std::string& label) {
     const auto file = files.find(label);
     if (file == files.end() || is_last) return file != files.end();
-    return choices_.per && label != kUndated && std::ranges::any_of(files, [&](const auto& other) {
+    return choices_.per && !label.empty() && label != kUndated &&
+           std::ranges::any_of(files, [&](const auto& other) {
              return other.first != kUndated && other.second.back() > file->second.back();
            });
   };

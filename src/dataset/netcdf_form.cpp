@@ -104,6 +104,13 @@ NetcdfForm::NetcdfForm(const ArraySpec& variable, bool is_axis)
   if (read_as_ == DType::kBool) set(Attribute::Of("dtype", "bool"));
   if (variable.keep_bits > 0)
     set(Attribute::Of("quantization_nsb", static_cast<std::int32_t>(variable.keep_bits)));
+  // The mean of packed integers is a float64, and CF wants the scaling of floats in their own type.
+  for (Attribute& each : attributes) {
+    const bool scales = each.name == "scale_factor" || each.name == "add_offset";
+    const std::optional<std::vector<float>> narrow = each.Numbers<float>();
+    if (scales && narrow && narrow->size() == 1 && read_as_ == DType::kFloat64)
+      each = Attribute::Of(each.name, static_cast<double>(narrow->front()));
+  }
   attributes = NetcdfAttributes(std::move(attributes));
 }
 

@@ -70,7 +70,7 @@ void FitAttributes(const Catalog& catalog, const Series& series, Statistic stati
     return dataset::NamesBounds(each) &&
            (statistic > Statistic::kMean || std::ranges::none_of(catalog.series, is_its_bounds));
   });
-  const bool is_bounds = statistic == Statistic::kMean && !series.is_field &&
+  const bool is_bounds = statistic <= Statistic::kMean && !series.is_field &&
                          (series.spans || std::ranges::any_of(catalog.series, is_its_owner));
   if (is_bounds) return;
   if (statistic == Statistic::kMean && series.declared.name == catalog.time &&

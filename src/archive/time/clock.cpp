@@ -122,6 +122,8 @@ Status Rescale(const ArraySpec& array, const TimeScale& from, const TimeScale& t
     return each.name == "scale_factor" || each.name == "add_offset" || each.name == "_Unsigned" ||
            each.name.starts_with("valid_");
   });
+  if (from.calendar != to.calendar)
+    return Fail(Code::kConflict, "array {} has changed its calendar", Quoted(array.name));
   if (is_plain && WithType(stored, convert)) return {};
   return Fail(
       Code::kConflict, "array {} has changed its units, and {}", Quoted(array.name),

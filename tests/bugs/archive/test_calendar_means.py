@@ -13,6 +13,7 @@ import cftime
 import netCDF4
 import numpy as np
 import pytest
+from following import Archiver
 
 import sluice
 from lab import Cluster, Lab, wait_until
@@ -136,14 +137,14 @@ def test_means_weigh_by_the_bounds(lab: Lab) -> None:
     field = sluice.Array("a", "int16", 2, dims="x", fill=-1, attrs=attrs)
     lengths = np.array([0, 31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31])
     ends = np.cumsum(lengths)
-    archiver = start_archive(lab, *all_of("year"))
+    archiver = Archiver(lab, *all_of("year"), parts=2)
     with cluster.connect().writer("s") as model:
         for step, (length, end) in enumerate(zip(lengths, ends, strict=True)):
             said: Any = {"units": "days since 1-1-1", "calendar": "noleap", "field": field}
             put(model, step, end, [step, step - 1], ends=[end - length, end], **said)
         wait_until(lambda: not cluster.steps(), "the archive to catch up")
         store = opened(decode_times=False)  # The bounds show that the year is over.
-    assert archiver.wait() == 0
+    archiver.finish()
     decoded = np.arange(13) / 2 + 10
     assert store.ends.values.tolist() == [[0, 365]]
     np.testing.assert_allclose(store.a, [[np.average(decoded, weights=lengths), np.nan]], 1e-14)

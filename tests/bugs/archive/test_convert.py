@@ -12,7 +12,7 @@ import xarray
 from following import SHAPES, Archiver, DatedModel
 
 import sluice
-from lab import PATIENCE, SLUICE, Cluster, Lab, run, wait_until
+from lab import BUILD, PATIENCE, SLUICE, Cluster, Lab, run, wait_until
 from lab.archives import archive, opened, put_and_archive
 from lab.models import put_stream
 from lab.netcdf_files import cdo, convert, loaded, raw
@@ -27,6 +27,7 @@ ARRAYS = [
     sluice.Array("lon", "float64", (2, 3), dims=("y", "x"), units="degrees_east"),
     sluice.Array("tas", "float32", (2, 3), dims=("y", "x"), attrs=PLACED),
 ]
+LATER_NETCDF = BUILD / "deps/netcdf/lib/libnetcdf.so"
 GRID = np.arange(6).reshape(2, 3) / 10
 
 
@@ -92,7 +93,11 @@ def test_rows_without_a_time_get_a_file_of_their_own(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize("level", [0, 1, 5])
-def test_chunks_of_any_shape_read_back(lab: Lab, level: int) -> None:
+def test_chunks_of_any_shape_read_back(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch, level: int
+) -> None:
+    if level == 5 and LATER_NETCDF.exists():
+        monkeypatch.setenv("SLUICE_LIBNETCDF", str(LATER_NETCDF))
     shapes = SHAPES | {"deep": (2, 3, 700, 601), "empty": (0, 2), "a/b ": (7,), ".dot": (5000,)}
     draw = np.random.default_rng(level)
     values = {name: draw.integers(0, 99, shape).astype("f4") for name, shape in shapes.items()}
