@@ -347,7 +347,7 @@ Either side may use Sluice's own API instead. Each variable is the array of the 
 0 of its group. A local array's blocks lie end to end, and two arrays whose names start with `adios2:` hold the
 metadata. An array has its variable's `units`, `calendar`, `scale_factor`, `add_offset`, `_FillValue`, `missing_value`,
 `_Unsigned` and valid range, so exports and archives decode it rightly. It also has those that
-[name its coordinates](../../docs/archive.md#times-and-places). Their separator may be `/`, `::`, `:`, `.` or
+[name its coordinates](archive.md#times-and-places). Their separator may be `/`, `::`, `:`, `.` or
 `@`. What nobody put reads as its `_FillValue`, or else its `missing_value`, or else 0.
 An array of `long double` is one of `uint8`, with a last axis for the 16 bytes of each element.
 

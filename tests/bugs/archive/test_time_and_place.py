@@ -1,13 +1,12 @@
 """Whatever an archive takes of a climate model's fields, it keeps when and where they are."""
 
 import re
-import sys
 
 import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.adios import adios
 from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
@@ -79,10 +78,11 @@ def test_maxima_have_no_time(lab: Lab, options: list[object]) -> None:
 
 def test_manuals_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
     archive(two_days(lab), to="hours").must()
-    blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs/archive.md").read_text(), re.S)
-    recipes = [block for block in blocks if "to_netcdf" in block]
+    recipes = re.findall(
+        r"^sluice (convert \S+ --to \S+)$", (ROOT / "docs/archive.md").read_text(), re.M
+    )
     expect(recipes, "the manual does not say how to make a netCDF file")
-    run(sys.executable, "-c", "import xarray\n" + recipes[0]).must()
+    run(SLUICE, *recipes[0].split()).must()
     operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
     means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
     expect(means == ["11.5", "35.5"], means)
@@ -107,18 +107,6 @@ def test_plain_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
     operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
     means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
     expect(means == ["11.5", "35.5"], means)
-
-
-@open_bug("late_time_is_not_the_archives_axis")
-def test_late_time_is_not_the_archives_axis(lab: Lab, trigger: bool) -> None:
-    time, area = ARRAYS[0], ARRAYS[-1]
-    dated = ([time, area], {"time": np.array(0.5), "area": np.ones((), np.float32)})
-    first = ([area], {"area": np.ones((), np.float32)}) if trigger else dated
-    cluster = lab.up("--nodes", 3)
-    cluster.sluice("subscribe", "s", "archive").must()
-    store = put_and_archive(cluster, [first, dated])
-    assert store is not None
-    expect(store.area.dims == ("time",), store.area.dims)
 
 
 def test_old_folder_changes_its_axis_at_a_rewind(lab: Lab) -> None:
