@@ -331,6 +331,14 @@ std::uint64_t Strided::PositionsBefore(std::int64_t limit) const {
   return before + std::min(ahead, run_bytes);
 }
 
+std::uint64_t Strided::WidthIn(std::int64_t pitch) const {
+  std::uint64_t width = run_bytes;
+  for (const StridedAxis& axis : axes) {
+    if (axis.stride % pitch != 0) width += Along(axis, axis.count - 1);
+  }
+  return width;
+}
+
 void Narrow(Strided pattern, std::uint64_t from, std::uint64_t to, const VisitPart& visit) {
   const auto has_picks = [](const StridedAxis& axis) { return !axis.picks.empty(); };
   while (std::ranges::any_of(pattern.axes, has_picks)) {

@@ -44,6 +44,8 @@ struct Strided {
   }
   // How many positions lie before `limit`. Offsets must ascend.
   [[nodiscard]] std::uint64_t PositionsBefore(std::int64_t limit) const;
+  // Every byte is among so many from `offset` plus a multiple of `pitch`. Offsets must ascend.
+  [[nodiscard]] std::uint64_t WidthIn(std::int64_t pitch) const;
 };
 
 // Visits patterns that together have just positions [from, to) of this one, and hardly more picks

@@ -7,7 +7,7 @@
 #include <functional>
 #include <optional>
 
-#include "packing/block_codec.h"
+#include "packing/band.h"
 
 namespace sluice::packing {
 
@@ -15,12 +15,13 @@ namespace sluice::packing {
 struct Stretch {
   Grid grid;
   std::size_t bytes = 0;
-  std::size_t into_element = 0;  // How much of its first element lies before it.
+  std::uint64_t before = 0;  // How many bytes of the grid lie before it.
 };
 
-inline constexpr std::size_t kWorkBytes = RoomToPack(kMaxBlockBytes);
+inline constexpr std::size_t kWorkBytes = kMaxBlockBytes + RoomToPack(kMaxBlockBytes);
+inline constexpr std::size_t kUnpackingBytes = kMaxBlockBytes + kMaxBandBytes;
 
-// Whether PackFragment would try no block. It is safe on bytes that change meanwhile.
+// Whether all of it is noise, or too short to pack. It is safe on bytes that change meanwhile.
 [[nodiscard]] bool IsHopeless(ByteView raw, std::span<const Stretch> stretches);
 
 // The stretches add up to `raw`, and `work` has kWorkBytes. Returns how much of `out` it has
@@ -38,12 +39,17 @@ class PackedFragment {
   // How many bytes it unpacks to.
   [[nodiscard]] std::uint32_t span() const { return span_; }
 
-  // Visits the blocks that have any of the unpacked bytes [begin, end), in order, each with its
-  // offset. It takes kMaxBlockBytes of `room`. False at the first that is not as the producer had
-  // it. `work` is as for UnpackBlock.
-  using Visit = std::function<void(std::uint32_t offset, ByteView block)>;
+  // Visits the blocks and bands that have any of the unpacked bytes [begin, end), in order, each
+  // with its offset. It takes kUnpackingBytes of `room`. False at the first that is not as the
+  // producer had it. `work` is as for UnpackBlock.
+  //
+  // If there is a `wants`, the bytes of the strips that it turns down are left undefined. A block
+  // is one strip.
+  using Visit = std::function<void(std::uint32_t offset, ByteView bytes)>;
+  using Wants = std::function<bool(const Strip&)>;
   [[nodiscard]] bool Unpack(std::uint32_t begin, std::uint32_t end, ByteSpan room,
-                            const Visit& visit, Section* work = nullptr) const;
+                            const Visit& visit, const Wants& wants = {},
+                            Section* work = nullptr) const;
 
  private:
   ByteView directory_;

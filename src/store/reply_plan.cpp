@@ -132,10 +132,21 @@ void GatherFromBlock(Parts parts, std::int64_t origin, ByteView block, ByteSpan 
   }
 }
 
+bool MayTouch(const wire::ReadSelection::Part& part, const packing::Strip& strip) {
+  const auto& [pattern, from, to] = part;
+  if (from == to) return false;
+  const std::uint64_t first = std::max(from, pattern.PositionsBefore(strip.begin));
+  const std::uint64_t end = std::min(to, pattern.PositionsBefore(strip.end));
+  if (first >= end) return false;
+  const std::int64_t lowest = pattern.OffsetOf(first);
+  return strip.Crosses(pattern.offset, pattern.WidthIn(strip.pitch)) &&
+         strip.Crosses(lowest, pattern.OffsetOf(end - 1) - lowest + 1);
+}
+
 struct UnpackingMemory {
   std::mutex mutex;
   packing::Section work;
-  std::array<std::byte, packing::kMaxBlockBytes> room;
+  std::array<std::byte, packing::kUnpackingBytes> room;
 };
 
 // A small node cannot afford one for each of 64 threads, so those past the first ones share.
@@ -154,7 +165,10 @@ bool UnpackFor(Parts parts, ByteView stored, const packing::PackedFragment::Visi
   if (!unpacked) return false;
   UnpackingMemory& memory = UnpackingMemoryOfThread();
   const std::scoped_lock lock(memory.mutex);
-  return blocks->Unpack(unpacked->blocks.begin, unpacked->blocks.end, memory.room, visit,
+  const auto wants = [parts](const packing::Strip& strip) {
+    return std::ranges::any_of(parts, [&](const auto& part) { return MayTouch(part, strip); });
+  };
+  return blocks->Unpack(unpacked->blocks.begin, unpacked->blocks.end, memory.room, visit, wants,
                         &memory.work);
 }
 

@@ -23,7 +23,7 @@ bool GathersFromPacked(const PackedRead& read) {
   if (!store::BuildReply(request, *plan, read.fragment, reply)) return false;
 
   const auto blocks = packing::PackedFragment::Open(read.fragment).value();
-  Bytes room(packing::kMaxBlockBytes);
+  Bytes room(packing::kUnpackingBytes);
   Bytes raw;
   const auto append = [&](auto, ByteView block) {
     raw.insert(raw.end(), block.begin(), block.end());

@@ -25,7 +25,7 @@ std::shared_ptr<std::byte> MapFreshPages(std::uint64_t bytes) {
 
 bool UnpackRange(ByteView stored, std::uint32_t from, ByteSpan out) {
   const auto blocks = packing::PackedFragment::Open(stored);
-  const auto room = std::make_unique_for_overwrite<std::byte[]>(packing::kMaxBlockBytes);
+  const auto room = std::make_unique_for_overwrite<std::byte[]>(packing::kUnpackingBytes);
   const auto take = [&](std::uint32_t offset, ByteView block) {
     block = block.subspan(from - std::min(from, offset));
     block = block.first(std::min(block.size(), out.size()));
@@ -33,7 +33,7 @@ bool UnpackRange(ByteView stored, std::uint32_t from, ByteSpan out) {
     out = out.subspan(block.size());
   };
   return blocks &&
-         blocks->Unpack(from, from + out.size(), {room.get(), packing::kMaxBlockBytes}, take);
+         blocks->Unpack(from, from + out.size(), {room.get(), packing::kUnpackingBytes}, take);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ std::vector<packing::Stretch> StretchesOf(const PutBytes& put, std::uint64_t off
     if (small && last_was_small && stretches.back().grid.dtype == grid.dtype) {
       stretches.back().bytes += bytes;
     } else {
-      stretches.push_back({grid, bytes, (offset - put.StartOf(part)) % SizeOf(grid.dtype)});
+      stretches.push_back({grid, bytes, offset - put.StartOf(part)});
     }
     last_was_small = small;
     offset += bytes;

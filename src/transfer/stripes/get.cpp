@@ -3,6 +3,7 @@
 #include <list>
 #include <set>
 
+#include "packing/packed_fragment.h"
 #include "transfer/jobs/whereabouts.h"
 #include "transfer/stripes/checked_read.h"
 #include "transfer/stripes/joint_read.h"
@@ -277,7 +278,7 @@ class GetTransfer final : public Job {
     if (!wanted.packed()) {
       if (wanted.HullTarget().empty()) wanted.CopyFromHull(fetched);
     } else if (!wanted.CopyFromPacked(fetched,
-                                      context_.scratch.Take(packing::kMaxBlockBytes).bytes)) {
+                                      context_.scratch.Take(packing::kUnpackingBytes).bytes)) {
       return Finish(
           Fail(Code::kSystem,
                "a fragment arrived sound, but does not unpack to the bytes that were put: "
