@@ -35,19 +35,46 @@ unsigned WetFrom(const std::uint16_t* wet, std::size_t at) {
   }
 }
 
+// A load that straddles two recent stores must wait for both, so a short row stays in registers
+// until the next. Returns how many heads it has done.
+template <std::size_t kGroups>
+std::size_t AddShortRows(const std::uint16_t* wet, std::size_t count, std::size_t lag,
+                         std::uint32_t* heads) {
+  Group sums[kGroups]{};
+  Group first = LoadGroup(heads);  // The row before is stored over the start of this one.
+  std::size_t at = 0;
+  for (; at + lag + kGroups * kGroup <= count; at += lag) {
+#pragma GCC unroll 4
+    for (std::size_t group = 0; group < kGroups; ++group) {
+      const std::size_t from = at + group * kGroup;
+      sums[group] =
+          sums[group] + Choose(WetFrom(wet, from), group == 0 ? first : LoadGroup(heads + from));
+    }
+    first = LoadGroup(heads + at + lag);
+#pragma GCC unroll 4
+    for (std::size_t group = 0; group < kGroups; ++group)
+      StoreGroup(heads + at + group * kGroup, sums[group]);
+  }
+  StoreGroup(heads + at, first);
+  return at;
+}
+
 [[gnu::flatten]] void Add(const Values& values, std::size_t lag, std::uint32_t* heads) {
   const std::uint16_t* const wet = values.wet;
   const std::size_t count = values.groups * kGroup;
   const std::uint32_t* const before = heads - lag;
-  if (lag < kGroup) {
-    for (std::size_t at = 0; at < count; ++at)
-      heads[at] = before[at] + (IsWet(wet, at) ? heads[at] : 0);
+  if (lag >= 4 * kGroup || lag % kGroup == 0) {
+    for (std::size_t at = 0; at < count; at += kGroup) {
+      StoreGroup(heads + at,
+                 LoadGroup(before + at) + Choose(wet[at / kGroup], LoadGroup(heads + at)));
+    }
     return;
   }
-  for (std::size_t at = 0; at < count; at += kGroup) {
-    StoreGroup(heads + at,
-               LoadGroup(before + at) + Choose(wet[at / kGroup], LoadGroup(heads + at)));
-  }
+  std::size_t at = 0;
+  if (lag / kGroup == 1) at = AddShortRows<2>(wet, count, lag, heads);
+  if (lag / kGroup == 2) at = AddShortRows<3>(wet, count, lag, heads);
+  if (lag / kGroup == 3) at = AddShortRows<4>(wet, count, lag, heads);
+  for (; at < count; ++at) heads[at] = before[at] + (IsWet(wet, at) ? heads[at] : 0);
 }
 
 // Differences of some order, and where all the values that went into them are wet.
