@@ -56,9 +56,18 @@ struct Streaming : Scattering {
     const std::size_t head = -reinterpret_cast<std::uintptr_t>(strided) % kCacheLineBytes;
     const std::size_t end = bytes - (bytes - head) % kCacheLineBytes;
     std::memcpy(strided, packed, head);
-    for (std::size_t at = head; at < end; at += sizeof(__m128i)) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(strided + at),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(packed + at)));
+    for (std::size_t at = head; at < end; at += kCacheLineBytes) {
+      const auto* from = reinterpret_cast<const __m128i*>(packed + at);
+      auto* to = reinterpret_cast<__m128i*>(strided + at);
+      // All loads come first, since one may wait for a store to the same place in another page.
+      const __m128i a = _mm_loadu_si128(from);
+      const __m128i b = _mm_loadu_si128(from + 1);
+      const __m128i c = _mm_loadu_si128(from + 2);
+      const __m128i d = _mm_loadu_si128(from + 3);
+      _mm_stream_si128(to, a);
+      _mm_stream_si128(to + 1, b);
+      _mm_stream_si128(to + 2, c);
+      _mm_stream_si128(to + 3, d);
     }
     std::memcpy(strided + end, packed + end, bytes - end);
   }
