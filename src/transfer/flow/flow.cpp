@@ -104,6 +104,7 @@ void Flow::Schedule(Group& group) {
 
 void Flow::ScheduleSeated() {
   for (Group& group : seated_) {
+    group.has_news = true;
     if (!group.jobs.empty()) Schedule(group);
   }
 }
@@ -121,9 +122,7 @@ void Flow::Work(Group& group) {
     for (const auto& [place, job] : group.jobs) {
       if (job->seat_) Publish(*job, false);
     }
-    board_->Allot(traffic);
-    CardsFor(traffic).Learn(board_->Loads(traffic));
-    group.scarce = board_->Claimed(traffic) >= board_->Budget(traffic);
+    if (IsWorthAllotting(group, traffic)) Allot(group, traffic);
   }
 
   spent_bytes_ = 0;
@@ -137,6 +136,22 @@ void Flow::Work(Group& group) {
   }
   group.due = false;
   if (spent_bytes_ >= kSpellBytes) Schedule(group);
+}
+
+// It reads every seat. A few bytes that come free can wait for the next neighbour who does that.
+bool Flow::IsWorthAllotting(const Group& group, Traffic traffic) const {
+  constexpr std::uint64_t kPartsOfBudget = 256;
+  return group.has_news || group.freed_bytes == 0 ||
+         group.freed_bytes >= board_->Budget(traffic) / kPartsOfBudget ||
+         std::ranges::any_of(group.jobs, [](const auto& entry) { return entry.second->awake_; });
+}
+
+void Flow::Allot(Group& group, Traffic traffic) {
+  board_->Allot(traffic);
+  CardsFor(traffic).Learn(board_->Loads(traffic));
+  group.scarce = board_->Claimed(traffic) >= board_->Budget(traffic);
+  group.freed_bytes = 0;
+  group.has_news = false;
 }
 
 void Flow::Work(Job& job) {
@@ -235,6 +250,7 @@ Job::InFlight::~InFlight() {
   if (job_ == nullptr) return;
   job_->in_flight_bytes_ -= bytes_;
   job_->group_.in_flight_bytes -= bytes_;
+  job_->group_.freed_bytes += bytes_;
   job_->moved_at_ = job_->flow_.loop_.Now();
   job_->flow_.Schedule(job_->group_);
 }
@@ -276,6 +292,7 @@ void Job::LeaveSeat() {
   if (!seat_) return;
   flow_.board_->Leave(*std::exchange(seat_, std::nullopt));
   --group_.seats;
+  group_.has_news = true;
   flow_.Schedule(group_);
 }
 

@@ -51,8 +51,10 @@ class Flow {
     std::size_t seats = 0;
     bool lacks_seats = false;  // So some jobs do nothing but wait for one.
     std::uint64_t in_flight_bytes = 0;
-    Duration path{};      // Of the last answer.
-    bool scarce = false;  // The host's jobs wanted all of their budget at the last look.
+    std::uint64_t freed_bytes = 0;  // Since the last allotment,
+    bool has_news = false;          // and whether it has been rung, renewed or left by a job.
+    Duration path{};                // Of the last answer.
+    bool scarce = false;            // The host's jobs wanted all of their budget at the last look.
     bool due = false;
     Instant moved_at = Instant::min();
     // When a job last failed to reach its nodes, if none has succeeded since.
@@ -67,6 +69,8 @@ class Flow {
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
+  [[nodiscard]] bool IsWorthAllotting(const Group& group, Traffic traffic) const;
+  void Allot(Group& group, Traffic traffic);
   void Work(Job& job);
   [[nodiscard]] bool HasRoom(const Group& group) const;
   // Counts the jobs that have waited long as being of the oldest step.

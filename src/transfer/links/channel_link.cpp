@@ -107,7 +107,9 @@ Duration ChannelLink::Listen(Duration awake) {
 // of a stopped node acknowledges bytes too, so only a backlog shows life by shrinking.
 ChannelLink::Entries::iterator ChannelLink::FirstLeaving() {
   const std::uint64_t before = delivered_bytes_;
-  if (channel_ && before < pushed_bytes_) {
+  if (sent_.empty()) {
+    delivered_bytes_ = pushed_bytes_;  // All is answered, which spares a system call.
+  } else if (channel_ && before < pushed_bytes_) {
     delivered_bytes_ = pushed_bytes_ - std::min<std::uint64_t>(channel_->UndeliveredBytes(),
                                                                pushed_bytes_ - before);
   }
