@@ -6,22 +6,18 @@ fields bench/README.md explains.
 """
 
 import argparse
-import ctypes
 import json
 import multiprocessing
-import os
-import socket
 import statistics
-import subprocess
 import sys
 import time
 from collections.abc import Callable
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any
 
 import numpy as np
+from emulation import CLUSTER, Hosts, Links, Ranks, isolate, move_to, now, shell, wait_for
 from numpy.typing import NDArray
 
 import sluice
@@ -30,9 +26,6 @@ NODES, MODEL_HOSTS, PRODUCERS, READERS = 7, 3, 90, 24
 COLUMNS = 4096  # Of 64-bit words.
 WARM_UP, CALM, ROUNDS, BACKLOG, HEAD_START_S = 2, 5, 3, 14, 0.7
 STREAMS = ("noise", "more")
-RUN = Path("/run/catch-up")
-CLUSTER = RUN / "cluster/cluster.json"
-now = time.monotonic
 
 
 def parse_options() -> argparse.Namespace:
@@ -56,88 +49,17 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def shell(script: str) -> str:
-    return subprocess.check_output(["sh", "-ec", script], text=True)
-
-
-def wait_for(what: str, condition: Callable[[], Any]) -> None:
-    deadline = now() + 60
-    while not condition():
-        if now() > deadline:
-            sys.exit(f"gave up waiting for {what}")
-        time.sleep(0.05)
-
-
-def move_to(host: str) -> None:
-    """Gives this process the host's network, name and /dev/shm."""
-    network, mounts, names, bind = 0x40000000, 0x20000, 0x4000000, 0x1000
-    libc = ctypes.CDLL(None, use_errno=True)
-    if (
-        libc.setns(os.open(f"/run/netns/{host}", os.O_RDONLY), network)
-        or libc.unshare(mounts | names)
-        or libc.mount(bytes(RUN / host), b"/dev/shm", None, bind, None)
-    ):
-        raise OSError(ctypes.get_errno(), host)
-    socket.sethostname(host)
-    os.environ["SLUICE_RUN"] = "catch-up"
-
-
-class Site:
-    """The hosts, and the nodes on them."""
-
+class Site(Hosts):
     def __init__(self, options: argparse.Namespace) -> None:
-        self.program = options.program.resolve()
         self.models = [f"model{i}" for i in range(MODEL_HOSTS)]
         self.readers = [f"reader{i}" for i in range(options.reader_hosts)] or self.models
-        rates = {f"node{i}": options.node_mbit for i in range(NODES)}
-        rates |= dict.fromkeys(self.models + self.readers, options.rank_mbit)
-        addresses = self._connect(rates, options)
-        peers = [f"{address}:6100" for address in addresses[:NODES]]
-        subprocess.check_output([self.program, "init", "--dir", CLUSTER.parent, *peers])
-        self.nodes = [self._start(node) for node in range(NODES)]
-        wait_for("the nodes", self.protected)
-
-    @staticmethod
-    def _connect(rates: dict[str, int], options: argparse.Namespace) -> list[str]:
-        mtu = f"mtu {options.mtu}"
-        shell(f"""mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; mkdir {RUN}
-            ip link set lo up; ip link add hub address 02:77:00:00:00:fe {mtu} up type bridge
-            ip address add 10.77.0.254/24 dev hub""")
-        places = [(f"10.77.0.{i + 1}", f"02:77:00:00:00:{i + 1:02x}") for i in range(len(rates))]
-        neighbours = "".join(f"neigh add {ip} lladdr {mac} dev wire\n" for ip, mac in places)
-        (RUN / "arp").write_text(neighbours)
-        for (host, rate), (ip, mac) in zip(rates.items(), places, strict=True):
-            cap = f"root tbf rate {rate}mbit burst 192kb {options.queue}"
-            shell(f"""mkdir {RUN}/{host}; ip netns add {host}
-                ip link add {host} {mtu} master hub up type veth \\
-                    peer wire address {mac} {mtu} netns {host}
-                ip -n {host} address add {ip}/24 dev wire
-                ip -n {host} link set wire up; ip -n {host} link set lo up
-                ip -n {host} -batch {RUN}/arp; tc qdisc add dev {host} {cap}""")
-            if options.beyond_host:
-                shell(f"""ip link set {host} nomaster; ip link add {host}b {mtu} up type bridge
-                    ip link add {host}p {mtu} master hub up type veth peer {host}q {mtu}
-                    ip link set {host}q master {host}b up; ip link set {host} master {host}b
-                    tc qdisc add dev {host}q {cap}""")
-            else:
-                shell(f"tc -n {host} qdisc add dev wire {cap}")
-        return [ip for ip, _ in places]
-
-    def _start(self, node: int) -> subprocess.Popen[bytes]:
-        words = f"node --cluster {CLUSTER} --id {node} --state-dir {RUN}/state{node}".split()
-        return subprocess.Popen(
-            [self.program, *words, "--memory", "1200MiB", "--threads", "2"],
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-            preexec_fn=partial(move_to, f"node{node}"),
+        super().__init__(
+            options.program,
+            [options.node_mbit] * NODES,
+            dict.fromkeys(self.models + self.readers, options.rank_mbit),
+            Links(options.mtu, options.queue, options.beyond_host),
+            "1200MiB",
         )
-
-    def status(self) -> dict[str, Any]:
-        words = [str(self.program), "status", "--json", "--cluster", str(CLUSTER)]
-        return dict(json.loads(subprocess.run(words, capture_output=True).stdout or "{}"))
-
-    def protected(self) -> bool:
-        return bool(self.status().get("protected"))
 
     def lose_a_host(self) -> None:
         victim = next(node["id"] for node in self.status()["nodes"] if not node["leader"])
@@ -200,31 +122,6 @@ def consume(site: Site, field: Field, rank: int, pipe: Connection) -> None:
         for number, buffer in zip(steps, buffers, strict=False):
             if not np.array_equal(buffer, field.values(number, rows)):
                 sys.exit(f"reader {rank} found a wrong value in step {number}")
-
-
-class Ranks:
-    def __init__(self, work: Callable[[int, Connection], None], count: int) -> None:
-        forks = multiprocessing.get_context("fork")
-        self.pipes = []
-        for rank in range(count):
-            ours, theirs = forks.Pipe()
-            forks.Process(target=work, args=(rank, theirs), daemon=True).start()
-            theirs.close()
-            self.pipes.append(ours)
-
-    def tell(self, message: object) -> None:
-        for pipe in self.pipes:
-            pipe.send(message)
-
-    def hear(self) -> list[Any]:
-        try:
-            return [p.recv() if p.poll(60) else sys.exit("a rank is stuck") for p in self.pipes]
-        except (EOFError, OSError):
-            sys.exit("a rank failed")
-
-    def ask(self, message: object) -> list[Any]:
-        self.tell(message)
-        return self.hear()
 
 
 class Workflow:
@@ -340,10 +237,7 @@ def measure(options: argparse.Namespace) -> dict[str, float]:
 
 def main() -> None:
     options = parse_options()
-    if os.getpid() != 1:
-        alone = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        os.environ["OPENBLAS_NUM_THREADS"] = "1"
-        os.execvp(alone[0], [*alone, sys.executable, "-B", *sys.argv])
+    isolate()
     print(json.dumps({name: round(value, 2) for name, value in measure(options).items()}))
 
 

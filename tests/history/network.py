@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-ROUTER = "10.77.0.1"
+ROUTER = "198.19.0.1"
 
 
 def shell(script: str) -> None:
@@ -23,7 +23,7 @@ class Network:
 
     @staticmethod
     def address(host: int) -> str:
-        return f"10.77.{1 + host // 250}.{1 + host % 250}"
+        return f"198.19.{1 + host // 250}.{1 + host % 250}"
 
     def on(self, host: int) -> list[object]:
         """The words that run a command on that host, which is made if it is new."""

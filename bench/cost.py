@@ -1,0 +1,202 @@
+"""How much longer a model takes for its output, if it leaves no core idle and has few nodes.
+
+At full size, 4,096 ranks on hosts of 128 put 2 TB every 25 s to 24 nodes of 256 GB, and every host
+has 50 Gbit/s. Here there are fewer ranks and the period is shorter, but a rank has the same bytes a
+second, and the same share of the links and of the memory. Run it as root. Every value is checked.
+The last line is JSON, whose fields bench/README.md explains.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import statistics
+import sys
+import time
+from functools import partial
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import numpy as np
+from emulation import CLUSTER, Hosts, Links, Ranks, isolate, move_to, now
+from numpy.typing import NDArray
+
+import sluice
+
+FULL_RANKS, HOST_RANKS, NODES, HOST_MBIT, MTU = 4096, 128, 24, 50_000, 2044
+RANK_BYTES_PER_S = 2e12 / 25 / FULL_RANKS
+STEPS_OF_MEMORY = NODES * 256e9 / 2e12
+NODE_OVERHEAD_BYTES = 40 << 20  # Which is nothing at full size.
+TILE, READERS, STREAM = (50, 96, 128), 4, "model"
+Values = NDArray[np.float32]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("program", type=Path, help="the `sluice` that runs the nodes")
+    add("--ranks", type=int, default=12, help="each takes a core; nodes and readers share the rest")
+    add("--period", type=float, default=2.5, help="seconds of computing between outputs")
+    add("--meet-ms", type=float, default=10, help="of computing between the ranks' meetings")
+    add("--steps", type=int, default=3, help="in each turn")
+    add("--turns", type=int, default=3, help="with output, and as many without")
+    add("--sea", action="store_true", help="fields have no land, and so pack less")
+    add("--no-offload", action="store_true", help="cores cut segments into packets, and not cards")
+    add("--blocking", action="store_true", help="plain puts in place of early ones")
+    add("--spoil", action="store_true", help="put one wrong value, so that the run must fail")
+    options = parser.parse_args()
+    if not 0 < options.ranks < len(os.sched_getaffinity(0)):
+        parser.error("--ranks must leave a core for the nodes")
+    return options
+
+
+class Model:
+    """What all ranks know. Their tiles lie side by side along the rows."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.cores = sorted(os.sched_getaffinity(0))[: options.ranks]
+        self.arrivals = np.frombuffer(multiprocessing.RawArray("q", options.ranks), np.int64)
+        self.scratch = np.linspace(0, 1, 4096)
+        self.meetings = round(options.period * 1e3 / options.meet_ms)
+        self.sines = 10_000
+        began = time.thread_time()
+        self.compute()
+        self.sines = round(self.sines * options.meet_ms / 1e3 / (time.thread_time() - began))
+
+        count = max(1, round(RANK_BYTES_PER_S * options.period / (4 * np.prod(TILE))))
+        self.names = [f"field{number}" for number in range(count)]
+        self.ocean = self._ocean((TILE[0], TILE[1] + options.ranks + count, TILE[2]))
+        self.rank_bytes = count * 4 * int(np.prod(TILE))
+
+    def _ocean(self, shape: tuple[int, int, int]) -> Values:
+        """It packs as an ocean model's fields do: 2.6 times with land, and 1.7 without."""
+        level, y, x = np.indices(shape)
+        waves = np.sin(x / 17 + y / 29) + np.cos(y / 13 - x / 41 + level / 9)
+        values = 20 - level / 5 + waves + np.random.default_rng(62).normal(0, 0.04, shape)
+        depth = 35 + 35 * np.sin(x / 23) * np.cos(y / 19)
+        return np.where(self.options.sea | (level < depth), values, 0).astype(np.float32)
+
+    def field(self, rank: int, number: int) -> Values:
+        return self.ocean[:, rank + number : rank + number + TILE[1]].copy()
+
+    def compute(self) -> None:
+        for _ in range(self.sines):
+            np.sin(self.scratch)
+
+    def meet(self, rank: int) -> None:
+        """It spins, as MPI does."""
+        self.arrivals[rank] += 1
+        while self.arrivals.min() < self.arrivals[rank]:
+            pass
+
+
+def stamp(field: Values, step: int) -> None:
+    """Changes every 16 KiB, so that a put that read the field late would be found out."""
+    field.reshape(-1)[::4099] = 20 + step / 64
+
+
+def produce(model: Model, rank: int, pipe: Connection) -> None:
+    options = model.options
+    move_to("model")
+    os.sched_setaffinity(0, {model.cores[rank]})
+    fields = {name: model.field(rank, number) for number, name in enumerate(model.names)}
+    fields[model.names[0]][0, 0, 1] += options.spoil
+    shape = (TILE[0], TILE[1] * options.ranks, TILE[2])
+    arrays = [sluice.Array(name, "float32", shape) for name in fields]
+    layout = sluice.Declaration(arrays, participants=options.ranks, consumers={"analysis": READERS})
+    writer = sluice.connect(CLUSTER).writer(STREAM, rank)
+    start, buffer = (0, rank * TILE[1], 0), None if options.blocking else 0.75 * model.rank_bytes
+    while True:
+        steps, with_output = pipe.recv()
+        model.meet(rank)
+        began, held, others_ran = now(), 0.0, time.process_time() - time.thread_time()
+        for step in steps:
+            for field in fields.values():
+                stamp(field, step)
+            held -= now()
+            put = with_output and writer.start_put(step, fields, layout, start=start, buffer=buffer)
+            if put:
+                put.wait() if options.blocking else put.wait_copied()
+            held += now()
+            for field in fields.values():
+                stamp(field, -1)
+            for _ in range(model.meetings):
+                model.compute()
+                model.meet(rank)
+            held -= now()
+            if put:
+                put.wait()
+            held += now()
+        pipe.send((now() - began, held, time.process_time() - time.thread_time() - others_ran))
+
+
+def consume(model: Model, reader_rank: int, pipe: Connection) -> None:
+    move_to("analysis")
+    client = sluice.connect(CLUSTER)
+    reader = client.reader(STREAM, "analysis", reader_rank)
+    names = model.names[reader_rank::READERS]
+    got = {name: np.ones((TILE[0], TILE[1] * model.options.ranks, TILE[2]), "f4") for name in names}
+    while True:
+        stored = 0
+        for number in pipe.recv():
+            step = reader.open(number)
+            stored = next(b.memory_bytes for b in client.status().buffers if b.step == number)
+            step.read_into([sluice.Piece(name, out, (0, 0, 0)) for name, out in got.items()])
+            step.release()
+            for name, out in got.items():
+                for rank, tile in enumerate(np.split(out, model.options.ranks, axis=1)):
+                    expected = model.field(rank, model.names.index(name))
+                    stamp(expected, number)
+                    if not np.array_equal(tile, expected):
+                        sys.exit(f"{name} of rank {rank} has a wrong value in step {number}")
+        pipe.send(stored)
+
+
+def measure(options: argparse.Namespace) -> dict[str, object]:
+    model = Model(options)
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(model.cores))
+    step_bytes = options.ranks * model.rank_bytes
+    Hosts(
+        options.program,
+        [HOST_MBIT * options.ranks // FULL_RANKS] * NODES,
+        dict.fromkeys(("model", "analysis"), HOST_MBIT * options.ranks // HOST_RANKS),
+        Links(MTU, offload=not options.no_offload),
+        f"{max(64, int(STEPS_OF_MEMORY * step_bytes / NODES + NODE_OVERHEAD_BYTES) >> 20)}MiB",
+    )
+    ranks = Ranks(partial(produce, model), options.ranks)
+    analysis = Ranks(partial(consume, model), READERS)
+
+    def turn(steps: range, with_output: bool) -> NDArray[np.float64]:
+        """The wall time, the longest that a rank was held, and its other threads' mean CPU time."""
+        analysis.tell(steps if with_output else ())
+        wall, held, background = np.transpose(ranks.ask((steps, with_output)))
+        return np.array([wall.max(), held.max(), background.mean(), max(analysis.hear())])
+
+    turn(range(1), True)
+    ratios, shares = [], []
+    for first in range(1, 1 + options.turns * options.steps, options.steps):
+        steps = range(first, first + options.steps)
+        alone = turn(steps, False)[0]
+        wall, held, background, stored = turn(steps, True)
+        ratios.append(round(wall / alone, 3))
+        shares.append((held / alone, background / alone))
+    held, background = np.median(shares, axis=0).round(3)
+    return {
+        "wall": statistics.median(ratios),
+        "turns": ratios,
+        "held": held,
+        "background": background,
+        "period_s": round(alone / options.steps, 2),
+        "stored": round(stored / step_bytes, 2),
+    }
+
+
+def main() -> None:
+    options = parse_options()
+    isolate()
+    print(json.dumps(measure(options)))
+
+
+if __name__ == "__main__":
+    main()
