@@ -147,7 +147,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   if (const auto* what = std::get_if<wire::RebuildFragment>(&request.what)) {
     if (!server_.served.rebuild || unsent_body_bytes_ > kMostUnsentRebuiltBytes)
       return Answer(request.id, {DataOutcome::kFailed}, 0);
-    return server_.served.rebuild(what->fragment, AnswerLater(request.id));
+    return server_.served.rebuild(*what, AnswerLater(request.id));
   }
   const auto* blocks = std::get_if<wire::ReadBlocks>(&request.what);
   const bool for_repair = blocks != nullptr && blocks->for_repair;

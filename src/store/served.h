@@ -85,7 +85,7 @@ struct Served {
   std::function<void(wire::DataRequest, OnBody)> stand_in{};
   // Likewise, for a wire::AskDirectory.
   std::function<void(Bytes question, OnBody)> directory{};
-  std::function<void(const StripedFragment&, OnBody)> rebuild{};  // Likewise.
+  std::function<void(const wire::RebuildFragment&, OnBody)> rebuild{};  // Likewise.
   std::atomic<std::size_t> thread_pools = 0;
   std::atomic<std::uint64_t> received_bytes = 0;
   std::atomic<std::uint64_t> sent_bytes = 0;

@@ -100,6 +100,8 @@ struct AskDirectory {
 // stripe, then its checksums. A failure proves nothing.
 struct RebuildFragment {
   StripedFragment fragment;
+  // From a reader whom the fragment's node does not answer. The reply is then as for this.
+  std::optional<ReadSelection> selection{};
 };
 
 // A stand-in keeps this much: one of the largest replies, or four of the usual size.

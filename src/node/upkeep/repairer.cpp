@@ -38,10 +38,20 @@ class HelpUnderWay {
 
 Repairer::Repairer(const Self& self, const core::Overview& state,
                    const std::vector<io::Loop*>& loops, store::Store& store)
-    : self_(self), state_(state), store_(store) {
+    : self_(self), state_(state), store_(store), copies_(*loops.back(), MeansForCopies()) {
   for (io::Loop* loop : loops) {
     workers_.push_back({*loop, transfer::DataPath::Create(*loop, self.cluster.credentials)});
   }
+}
+
+// Readers wait for these, so they defer to nothing.
+RebuiltCopies::Means Repairer::MeansForCopies() {
+  const auto rebuild = [this](const StripedFragment& fragment, const RebuiltCopies::OnBody& done) {
+    Recover(workers_.back(), {.fragment = fragment, .holder_lacks_it = true},
+            [done](const Result<transfer::SharedBody>& body) { done(body.value_or(nullptr)); });
+  };
+  return {rebuild, std::bind_front(&store::ReadService::TryTakeScratch, &store_.served().reads),
+          RebuildingBytesFor(self_.info.memory_bytes) / 2};
 }
 
 void Repairer::Follow(bool served_ranks) {
@@ -66,19 +76,26 @@ void Repairer::Rebuild(transfer::RecoverJob job, std::function<void(Status)> don
 
 void Repairer::RebuildOn(Worker& worker, const transfer::RecoverJob& job,
                          const std::function<void(Status)>& done) {
-  Recover(worker, job, [this, &worker, job, done](const Result<transfer::SharedBody>& body) {
-    const bool helped = job.helper != kNoNode;
-    if (!body && helped && body.error().code != Code::kCancelled) {
-      return RebuildOn(worker, {job.fragment}, done);
-    }
-    Status kept = body.and_then([&](const auto& bytes) { return Keep(job.fragment, bytes); });
-    if (kept && !helped) repaired_bytes_ += job.fragment.length();
-    self_.loop.Post(std::bind_front(done, std::move(kept)));
-  });
+  Recover(worker, Deferring(worker, job),
+          [this, &worker, job, done](const Result<transfer::SharedBody>& body) {
+            const bool helped = job.helper != kNoNode;
+            if (!body && helped && body.error().code != Code::kCancelled) {
+              return RebuildOn(worker, {job.fragment}, done);
+            }
+            Status kept =
+                body.and_then([&](const auto& bytes) { return Keep(job.fragment, bytes); });
+            if (kept && !helped) repaired_bytes_ += job.fragment.length();
+            self_.loop.Post(std::bind_front(done, std::move(kept)));
+          });
 }
 
-void Repairer::Help(const StripedFragment& fragment,
-                    const std::function<void(transfer::SharedBody)>& done) {
+void Repairer::Help(const wire::RebuildFragment& request, const RebuiltCopies::OnBody& done) {
+  if (request.selection) {
+    return workers_.back().loop.Post([this, request, done]() mutable {
+      copies_.Read(request.fragment, std::move(request.selection).value(), done);
+    });
+  }
+  const StripedFragment& fragment = request.fragment;
   if (!fragment.Valid() || *helping_bytes_ >= RebuildingBytesFor(self_.info.memory_bytes)) {
     return done(nullptr);
   }
@@ -93,12 +110,16 @@ void Repairer::Help(const StripedFragment& fragment,
   };
   Worker& worker = NextWorker();
   worker.loop.Post([this, &worker, fragment, answer] {
-    Recover(worker, {.fragment = fragment, .holder_lacks_it = true}, answer);
+    Recover(worker, Deferring(worker, {.fragment = fragment, .holder_lacks_it = true}), answer);
   });
 }
 
-void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done) {
+transfer::RecoverJob Repairer::Deferring(Worker& worker, transfer::RecoverJob job) {
   job.deference = [this, &worker] { return DeferenceAt(worker.loop.Now()); };
+  return job;
+}
+
+void Repairer::Recover(Worker& worker, transfer::RecoverJob job, Recovered done) {
   const auto own = worker.recoveries.insert(worker.recoveries.end(),
                                             {job.fragment.id.generation, std::move(done)});
   own->transfer = worker.path->Recover(std::move(job), [&worker, own](auto body) {

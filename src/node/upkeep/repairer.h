@@ -10,6 +10,7 @@
 
 #include "core/records/overview.h"
 #include "node/self.h"
+#include "node/upkeep/rebuilt_copies.h"
 #include "store/store.h"
 #include "transfer/jobs/transfer.h"
 
@@ -31,7 +32,7 @@ class Repairer {
   void Cancel(Generation generation);
 
   // From any thread. `done` is called on any, with null if the fragment cannot be had now.
-  void Help(const StripedFragment& fragment, const std::function<void(transfer::SharedBody)>& done);
+  void Help(const wire::RebuildFragment& request, const RebuiltCopies::OnBody& done);
   [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }
 
  private:
@@ -48,6 +49,7 @@ class Repairer {
     std::list<Recovery> recoveries{};
   };
 
+  [[nodiscard]] RebuiltCopies::Means MeansForCopies();
   void FollowMap();
   void RunAsideIfLarge(Generation generation, io::Task task);
   [[nodiscard]] Worker& NextWorker() { return workers_[turns_++ % workers_.size()]; }
@@ -55,7 +57,8 @@ class Repairer {
   // These run on the worker's loop.
   void RebuildOn(Worker& worker, const transfer::RecoverJob& job,
                  const std::function<void(Status)>& done);
-  void Recover(Worker& worker, transfer::RecoverJob job, Recovered done);
+  [[nodiscard]] transfer::RecoverJob Deferring(Worker& worker, transfer::RecoverJob job);
+  static void Recover(Worker& worker, transfer::RecoverJob job, Recovered done);
   [[nodiscard]] transfer::Deference DeferenceAt(Instant now);
   Status Keep(const StripedFragment& fragment, const transfer::SharedBody& body);
 
@@ -63,6 +66,7 @@ class Repairer {
   const core::Overview& state_;
   store::Store& store_;
   std::deque<Worker> workers_;
+  RebuiltCopies copies_;  // Used on the last worker's loop.
   std::uint64_t map_version_ = 0;
   std::optional<Instant> served_ranks_at_;
 

@@ -45,7 +45,7 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
       job_(job),
       holder_(node),
       fragment_(request.fragment.id),
-      length_(into.size()),
+      length_(request.selection ? request.selection->ReplyBytes() : into.size()),
       done_(std::move(done)),
       landed_{.bytes = into} {
   Ask(node, {.insists = true});

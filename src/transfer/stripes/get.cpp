@@ -47,16 +47,21 @@ class GetTransfer final : public Job {
   struct Read {
     explicit Read(FragmentRead what) : wanted(std::move(what)) {}
 
+    [[nodiscard]] bool was_refused() const { return failure && failure->has_value(); }
+    [[nodiscard]] bool from_parity() const { return rebuild || help; }
+
     FragmentRead wanted;
     InFlight in_flight;
     Instant asked_at;
     std::optional<CheckedRead> direct;
     std::optional<Answer> failure;  // of the direct read, from the fragment's own node
     bool asked_again = false;
+    int helpers_left = 3;
     std::shared_ptr<const Placement> moved;  // It is, or has been, sought there.
     const Placement* planned = wanted.placement;
     Scratch scratch;
     std::unique_ptr<Rebuild> rebuild;
+    std::unique_ptr<CheckedRead> help;
   };
   using Reads = std::list<Read>;
   struct Joint {
@@ -144,19 +149,17 @@ class GetTransfer final : public Job {
     wanted.fragment = copy.value_or(wanted.fragment);
     const NodeId node = wanted.placement->nodes[wanted.fragment];
     if (!copy && !WorthTrying(node)) return QueueRebuild(read);
-    const FragmentId id{job_->generation, wanted.placement->put, wanted.fragment};
     read->asked_at = context_.loop.Now();
     if (wanted.Thin()) {
       read->in_flight = Take(wanted.GatheringCost());
-      wire::ReadSelection request{.fragment = id, .packed = wanted.packed()};
-      wanted.AddTo(request);
-      read->direct.emplace(context_, *this, node, request,
+      read->direct.emplace(context_, *this, node, SelectionOf(wanted),
                            [this, read](const Answer& answer, ByteView selection) {
                              if (!Succeeded(answer)) return OnFailure(read, answer);
                              read->wanted.CopyFromSelection(selection);
                              Forget(read);
                            });
     } else {
+      const FragmentId id{job_->generation, wanted.placement->put, wanted.fragment};
       read->in_flight = Take(wanted.fetched_bytes());
       read->direct.emplace(context_, *this, node,
                            wire::ReadBlocks{id, wanted.fetched_offset(), wanted.fetched_bytes()},
@@ -183,7 +186,7 @@ class GetTransfer final : public Job {
     for (auto next = reads_.begin(); next != reads_.end();) {
       const auto read = next++;
       const auto& [placement, fragment] = std::pair(read->wanted.placement, read->wanted.fragment);
-      if (read->rebuild || !QuickerFromParity(context_.links, *placement, fragment)) continue;
+      if (read->from_parity() || !QuickerFromParity(context_.links, *placement, fragment)) continue;
       if (read->asked_at > cutoff) {
         oldest = std::min(oldest.value_or(read->asked_at), read->asked_at);
         continue;
@@ -202,6 +205,7 @@ class GetTransfer final : public Job {
   // A rebuild moves several times the bytes, so it waits for room again.
   void QueueRebuild(Reads::iterator read) {
     read->direct.reset();
+    read->help.reset();
     read->in_flight = {};
     to_rebuild_.splice(to_rebuild_.end(), reads_, read);
     Wake();
@@ -210,7 +214,54 @@ class GetTransfer final : public Job {
   void Recoup(Reads::iterator read) {
     read->wanted.placement = read->planned;
     if (FollowMove(*read)) return StartRead(read);
-    MayAskAgain(*read) ? AskAgain(read) : StartRebuild(read);
+    if (MayAskAgain(*read)) return AskAgain(read);
+    const std::optional<NodeId> helper = HelperFor(*read);
+    helper ? AskHelper(read, *helper) : StartRebuild(read);
+  }
+
+  // A node that is to rebuild a packed fragment, and gather from it. All readers choose alike. If
+  // the fragment's own node has answered, the reader must draw its own conclusions.
+  [[nodiscard]] std::optional<NodeId> HelperFor(const Read& read) const {
+    constexpr std::uint64_t kMostStripeBytes = kKiB;  // In the request.
+    const FragmentRead& wanted = read.wanted;
+    const Placement& placement = *wanted.placement;
+    if (read.helpers_left == 0 || read.was_refused() || !wanted.packed() || !wanted.Thin() ||
+        wanted.RequestBytes() + kMostStripeBytes > wire::kMaxDataHeadBytes) {
+      return std::nullopt;
+    }
+    const std::uint32_t width = placement.striping.width();
+    const auto stripe = std::span(placement.nodes).subspan(wanted.fragment / width * width, width);
+    const std::uint64_t first = HashOf(placement.put, wanted.fragment) % width;
+    for (std::uint32_t next = 0; next < width; ++next) {
+      const NodeId node = stripe[(first + next) % width];
+      if (node != kNoNode && context_.links.StandingOf(node) == Standing::kGood) return node;
+    }
+    return std::nullopt;
+  }
+
+  void AskHelper(Reads::iterator read, NodeId helper) {
+    const FragmentRead& wanted = read->wanted;
+    --read->helpers_left;
+    read->asked_again = false;  // Its own node may be back by the time that this has failed.
+    const auto fragment = StripedFragment::Of(job_->generation, *wanted.placement, wanted.fragment);
+    read->in_flight = Take(wanted.GatheringCost());
+    read->help = std::make_unique<CheckedRead>(
+        context_, *this, helper, wire::RebuildFragment{fragment, SelectionOf(wanted)}, ByteSpan(),
+        [this, read](const Answer& answer, ByteView selection) {
+          if (answer) read->helpers_left = 0;
+          if (!Succeeded(answer)) return QueueRebuild(read);
+          read->wanted.CopyFromSelection(selection);
+          Forget(read);
+        });
+    read->help->on_shunned = [this, read] { QueueRebuild(read); };
+  }
+
+  [[nodiscard]] wire::ReadSelection SelectionOf(const FragmentRead& wanted) const {
+    wire::ReadSelection request{
+        .fragment = {job_->generation, wanted.placement->put, wanted.fragment},
+        .packed = wanted.packed()};
+    wanted.AddTo(request);
+    return request;
   }
 
   // Repair may be over long before a get has its turn.
@@ -230,8 +281,7 @@ class GetTransfer final : public Job {
 
   // A node seems silent while this host's link is overloaded, and rebuilding would add to that.
   [[nodiscard]] bool MayAskAgain(const Read& read) const {
-    const bool was_refused = read.failure && read.failure->has_value();
-    return !was_refused && !read.asked_again && ChooseCopy(read.wanted);
+    return !read.was_refused() && !read.asked_again && ChooseCopy(read.wanted);
   }
 
   void AskAgain(Reads::iterator read) {
@@ -289,7 +339,7 @@ class GetTransfer final : public Job {
 
   void Forget(Reads::iterator read) {
     const NodeId node = read->wanted.placement->nodes[read->wanted.fragment];
-    if (!read->rebuild && context_.links.StandingOf(node) == Standing::kGood) {
+    if (!read->from_parity() && context_.links.StandingOf(node) == Standing::kGood) {
       lateness_.NoteAnswer(context_.loop.Now() - read->asked_at);
     }
     reads_.erase(read);

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import cycle
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, Network, expect, open_bug, run
+from lab import MIB, SLUICE, Lab, Network, expect, run
 from lab.links import limit_link_to, received_by
 
 HOST = 30
@@ -82,6 +82,5 @@ def test_thin_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else ())
 
 
-@open_bug("thin_packed_reads_rebuild_around_slow_node", by_chance=True)
 def test_thin_packed_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
     expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else (), packed=True)
