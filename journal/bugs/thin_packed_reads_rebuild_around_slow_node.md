@@ -6,8 +6,9 @@
 
 **Cause.** Parity covers the packed bytes, and only a whole fragment can be unpacked. So a thin read from a shunned node fetches eight whole fragments.
 
-**Fix.** **Still open.** Not tried: let a stand-in rebuild the fragment once, keep it, and gather from it for all readers.
+**Fix.** Readers ask another node of the stripe, which all of them choose alike. It rebuilds the fragment once, keeps it while it is in use, and gathers from it.
+If it refuses, or takes over half a second, the reader rebuilds for itself as before. [Strips](../strips.md#thin-reads-around-a-slow-node) has the figures.
 
-**Test.** `test_thin_packed_reads_rebuild_around_slow_node`, which is expected to fail.
+**Test.** `test_thin_packed_reads_rebuild_around_slow_node`, and `RebuiltCopiesTest`.
 
-**Cost.** None yet.
+**Cost.** Up to 2 MiB of a node's heap. Where the stripe cannot be read at all, a thin get may learn that half a second later.

@@ -9,7 +9,7 @@ had not finished. That was one of four runs with pauses, and none of six without
 its whole hull from eight others, which here costs about a thousand times its bytes.
 
 **Fix.** Parity works byte by byte, so the rebuild now asks the other nodes for the same thin selection. That is eight times the read's bytes. To wait for the slow node
-instead was not built, since every thin read would then wait for a dead one too. Packed values are [still open](thin_packed_reads_rebuild_around_slow_node.md).
+instead was not built, since every thin read would then wait for a dead one too. Packed values need [a node's help](thin_packed_reads_rebuild_around_slow_node.md).
 
 **Test.** `test_thin_reads_rebuild_around_slow_node`, where the host received 66 to 124 MiB in four runs, and `RawThinReads.AreRebuiltFromAsThinAShareOfTheOthers`.
 
