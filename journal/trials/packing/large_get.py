@@ -1,6 +1,10 @@
-"""The reader's CPU time for 1 GB of noise that was one put, and that was 25. SLUICE_CLUSTER names the nodes."""
-import statistics, time
+"""The reader's CPU time for 1 GB of noise that was one put, and that was 25."""
+
+import statistics
+import time
+
 import numpy as np
+
 import sluice
 
 field = np.random.default_rng(0).integers(0, 2**32, (125, 2000, 1016), "uint32")
@@ -19,4 +23,8 @@ for _ in range(5):
         step.read_into([sluice.Piece("a", got, (0, 0, 0))])
         took.append(time.process_time() - before)
         assert np.array_equal(got, field)
-print("; ".join(f"{puts} puts: {statistics.median(took):.3f} core-s" for puts, (_, took) in steps.items()))
+print(
+    "; ".join(
+        f"{puts} puts: {statistics.median(took):.3f} core-s" for puts, (_, took) in steps.items()
+    )
+)

@@ -30,7 +30,8 @@ int main() {
   puts("ahead  GB/s: 16 bytes at once, 64, 256, 64 downwards");
   for (const int ahead : {0, 16, 32, 48, 64, 128, 256, 512, 1024, 2048, 4080}) {
     printf("%5d", ahead);
-    for (const auto stream : {Stream<1, false>, Stream<4, false>, Stream<16, false>, Stream<4, true>}) {
+    for (const auto stream :
+         {Stream<1, false>, Stream<4, false>, Stream<16, false>, Stream<4, true>}) {
       clock_t least = 1L << 60;
       for (int round = 0; round < 5; ++round) {
         const clock_t began = clock();
