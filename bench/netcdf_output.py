@@ -2,10 +2,12 @@
 
 netcdf_output.py FIELD.npy needs $SLUICE_CLUSTER, and `sluice` on the PATH. It writes in the current
 folder. Each record has eight copies of the field, and the model computes between records.
+netcdf_link.sh runs it through a limited link.
 """
 
 import ctypes
 import os
+import socket
 import statistics
 import subprocess
 import sys
@@ -21,6 +23,10 @@ import sluice
 RECORDS, ROUNDS, COMPUTE_SECONDS = 7, 3, 0.15
 NAMES = [f"v{number}" for number in range(8)]
 WAYS = ["own", "layer, synced", "layer", "plain, synced", "deflated"]
+# Through a link, a synced file is stood for by the least that it needs: its bytes cross once.
+SINK = os.environ.get("SINK")
+if SINK:
+    WAYS = ["own", "layer, synced", "bytes alone"]
 FIELD = np.ascontiguousarray(np.load(sys.argv[1]), np.float32)
 Output = Callable[[int], object]
 
@@ -30,6 +36,18 @@ def own_calls() -> Output:
     declaration = sluice.Declaration(arrays, consumers={"bench": 1})
     writer = sluice.connect().writer(str(Path("his.nc").resolve()))
     return lambda record: writer.put(record, dict.fromkeys(NAMES, FIELD), declaration)
+
+
+def bytes_alone() -> Output:
+    sink = socket.create_connection((SINK, 7100))
+    sink.sendall((len(NAMES) * FIELD.nbytes).to_bytes(8, "little"))
+
+    def output(_: int) -> None:
+        for _name in NAMES:
+            sink.sendall(FIELD.data)
+        assert sink.recv(1)
+
+    return output
 
 
 def netcdf_calls(way: str) -> Output:
@@ -65,7 +83,8 @@ def netcdf_calls(way: str) -> Output:
 
 def model(way: str) -> float:
     """The median stall, after the first two records and before the last."""
-    output = own_calls() if way == "own" else netcdf_calls(way)
+    others = {"own": own_calls, "bytes alone": bytes_alone}
+    output = others[way]() if way in others else netcdf_calls(way)
     stalls = []
     for record in range(RECORDS):
         began = time.perf_counter()

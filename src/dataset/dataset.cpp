@@ -58,6 +58,33 @@ class Dataset::Parts {
     });
   }
 
+  // False unless one plain get has read them all. `variables` has each piece's number.
+  [[nodiscard]] bool ReadInOneGet(std::span<const std::size_t> variables,
+                                  std::vector<Target> pieces) const {
+    const auto is_of_a_row = [&](std::size_t each) {
+      return variables[each] > 0 && !outline.variables[variables[each]].fixed &&
+             pieces[each].box.count[0] == 1;
+    };
+    if (pieces.empty() || !is_of_a_row(0)) return false;
+    const std::uint64_t row = pieces[0].box.start[0];
+    if (row < outline.archived) return false;
+    const Result<OpenStep> step =
+        live.value().Open(outline.rows[row].step, outline.rows[row].fingerprint);
+    if (!step) return false;
+    const std::vector<ArraySpec>& arrays = step->declaration().arrays;
+    for (std::size_t each = 0; each < pieces.size(); ++each) {
+      const std::string& name = outline.origins[variables[each]].array;
+      const auto array = std::ranges::find(arrays, name, &ArraySpec::name);
+      if (!is_of_a_row(each) || pieces[each].box.start[0] != row || array == arrays.end() ||
+          !PlainGetServes(*array, outline.variables[variables[each]].fill)) {
+        return false;
+      }
+      pieces[each] = RowOf(std::move(pieces[each]), 0);
+      pieces[each].array = name;
+    }
+    return step->Get(pieces, outline.timeout).has_value();
+  }
+
   [[nodiscard]] Result<Archive> ArchiveNow() const {
     const std::scoped_lock lock(mutex_);
     if (archive_ && archive_->IsCurrent()) return archive_;
@@ -102,7 +129,11 @@ class Dataset::Parts {
       return Fail(Code::kHole, "step {} lacks {}, which has no fill value to mark that",
                   outline.rows[row].step, Quoted(variable.name));
     }
-    FillPiece(piece, variable.fill.empty() ? Bytes(1) : Bytes(variable.fill));
+    Bytes mark = variable.fill;
+    const Attribute* const own = FindAttribute(variable.attributes, "_FillValue");
+    if (variable.dtype == DType::kText)
+      mark = {std::byte(own != nullptr && own->texts.size() == 1 ? own->texts[0].c_str()[0] : 0)};
+    FillPiece(piece, mark);
     return {};
   }
 
@@ -277,6 +308,19 @@ Status Dataset::Read(const Target& piece) const {
   Status read = parts_->Read(number, origin.row, spelt);
   if (read || !IsGone(read.error()) || origin.oldest_row == origin.row) return read;
   return parts_->Read(number, origin.oldest_row, spelt);
+}
+
+Status Dataset::ReadAll(std::span<const Target> pieces) const {
+  std::vector<std::size_t> numbers;
+  std::vector<Target> spelt;
+  for (const Target& piece : pieces) {
+    const auto variable = std::ranges::find(variables(), piece.array, &ArraySpec::name);
+    if (variable == variables().end() || !CheckPiece(spelt.emplace_back(Spelt(piece)), *variable))
+      return Read(piece);
+    numbers.push_back(variable - variables().begin());
+  }
+  if (parts_->ReadInOneGet(numbers, std::move(spelt))) return {};
+  return InParallel(pieces.size(), [&](std::size_t each) { return Read(pieces[each]); });
 }
 
 }  // namespace sluice::dataset

@@ -53,6 +53,9 @@ class Dataset {
   // has gone or been rewound is an error. So is one that lacks the array, if that has no `fill`.
   [[nodiscard]] Status Read(const Target& piece) const;
 
+  // The same for each. Those of one live row need only one request.
+  [[nodiscard]] Status ReadAll(std::span<const Target> pieces) const;
+
   class Parts;
 
  private:

@@ -14,6 +14,11 @@ bool IsGone(const Error& error) {
          error.code == Code::kRewound;
 }
 
+bool PlainGetServes(const ArraySpec& array, ByteView mark) {
+  return mark.empty() || std::ranges::equal(mark, array.fill) ||
+         (array.fill.empty() && !IsInteger(array.dtype));
+}
+
 Result<OpenStep> LiveRows::Open(Step step, std::uint64_t fingerprint) const {
   // An open waits for a step that has been rewound, as for one that is yet to come.
   constexpr Timeout kMoment = std::chrono::seconds(1);

@@ -32,6 +32,8 @@ class LiveRows {
   mutable std::map<Step, OpenStep> opened_;
 };
 
+// Whether a get that succeeds has given what LiveRows::Get would.
+[[nodiscard]] bool PlainGetServes(const ArraySpec& array, ByteView mark);
 [[nodiscard]] bool IsGone(const Error& error);
 
 }  // namespace sluice::dataset

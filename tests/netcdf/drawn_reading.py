@@ -35,7 +35,7 @@ class Reader(Program):
 
     def scan(self, variable: Variable, record: int) -> None:
         """Line by line or level by level, as ncdump and CDO do."""
-        outer = self.draw.randint(0, len(variable.shape))
+        outer = self.draw.randint(0, min(2, len(variable.shape)))
         inner = variable.shape[outer:]
         for place in itertools.product(*map(range, variable.shape[:outer])):
             slab = [*place] + [0] * len(inner), [1] * outer + inner, [1] * len(variable.shape)
@@ -51,6 +51,14 @@ class Reader(Program):
                 self.scan(variable, first)
             rows = range(first, first + count * every, every)
             self.move("get", variable, self.some_slab(variable.shape), rows)
+        for record in range(max(records for _, records in found)):  # As tools go through a file.
+            for variable, _ in found:
+                if variable.has_records and self.chance(0.7):
+                    self.scan(variable, record)
+                elif variable.has_records and self.chance(0.5):
+                    self.move(
+                        "get", variable, self.some_slab(variable.shape), range(record, record + 1)
+                    )
         self.call("close", self.file)
 
 

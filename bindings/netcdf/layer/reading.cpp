@@ -21,6 +21,16 @@ std::uint64_t OffsetOf(const ArraySpec& variable, Slab slab, bool is_last) {
 }  // namespace
 
 Status Reading::Get(const ArraySpec& variable, Slab slab, std::byte* to) {
+  const std::size_t width = SizeOf(variable.dtype);
+  const bool is_of_a_row = !variable.fixed && slab.count[0] == 1;
+  if (const ByteView row = is_of_a_row ? rows_.Find(dataset_, variable, slab) : ByteView();
+      !row.empty()) {
+    ForEachRun({variable.shape.begin() + 1, variable.shape.end()}, slab.WithoutFirstAxis(),
+               [&](std::size_t at, std::size_t done, std::size_t run) {
+                 std::memcpy(to + done * width, &row[at * width], run * width);
+               });
+    return {};
+  }
   const std::uint64_t start = OffsetOf(variable, slab, false);
   const std::uint64_t end = OffsetOf(variable, slab, true) + 1;
   const bool is_run = end - start == slab.elements();
@@ -33,7 +43,6 @@ Status Reading::Get(const ArraySpec& variable, Slab slab, std::byte* to) {
   const auto is_held = [&] { return is_run && start >= held_start_ && end <= held_end_; };
   if (goes_on && !is_held()) ReadAhead(variable, slab);
   if (is_held()) {
-    const std::size_t width = SizeOf(variable.dtype);
     std::memcpy(to, &held_[(start - held_start_) * width], (end - start) * width);
     return {};
   }

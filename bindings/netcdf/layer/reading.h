@@ -1,13 +1,12 @@
 // Reads slabs of a dataset's variables.
 #pragma once
 
-#include "dataset/dataset.h"
-#include "layer/slab.h"
+#include "layer/rows_ahead.h"
 
 namespace sluice::netcdf {
 
-// CDO reads a field level by level, and ncdump line by line. So it reads ahead of a program that
-// goes on where it left off, but never into another row.
+// CDO reads a field level by level, and ncdump line by line. So within a row it reads ahead of a
+// program that goes on where it left off. A point's series reads only that point.
 class Reading {
  public:
   explicit Reading(dataset::Dataset dataset) : dataset_(std::move(dataset)) {}
@@ -20,6 +19,7 @@ class Reading {
   void ReadAhead(const ArraySpec& variable, Slab slab);
 
   dataset::Dataset dataset_;
+  RowsAhead rows_;
   // These count the elements of `variable_`, in C order.
   const ArraySpec* variable_ = nullptr;
   std::uint64_t run_start_ = 0;  // Of the reads that have followed each other.

@@ -1,0 +1,83 @@
+#include "layer/rows_ahead.h"
+
+#include "geometry/box.h"
+
+namespace sluice::netcdf {
+namespace {
+
+constexpr std::uint64_t kMostRowBytes = 128 * kMiB;
+constexpr std::uint64_t kLargeCallBytes = 1 * kMiB;  // Its own get is cheaper than a copy.
+
+Box BoxOfRow(const ArraySpec& variable, std::uint64_t row) {
+  Box box = geometry::Whole(variable.shape);
+  box.start[0] = row;
+  box.count[0] = 1;
+  return box;
+}
+
+std::uint64_t BytesOfRow(const ArraySpec& variable) {
+  return geometry::Elements(BoxOfRow(variable, 0).count) * SizeOf(variable.dtype);
+}
+
+}  // namespace
+
+void RowsAhead::Row::Plan(std::uint64_t place, const std::vector<const ArraySpec*>& variables) {
+  constexpr std::uint64_t kAlignment = 64;
+  number = place;
+  values.clear();
+  pieces.clear();
+  std::uint64_t bytes = 0;
+  for (const ArraySpec* const each : variables) bytes += RoundUp(BytesOfRow(*each), kAlignment);
+  memory.resize(std::max(memory.size(), bytes));
+  std::byte* data = memory.data();
+  for (const ArraySpec* const each : variables) {
+    values[each] = {data, BytesOfRow(*each)};
+    pieces.push_back({each->name, BoxOfRow(*each, place), each->dtype, data});
+    data += RoundUp(BytesOfRow(*each), kAlignment);
+  }
+}
+
+ByteView RowsAhead::Find(const dataset::Dataset& dataset, const ArraySpec& variable, Slab slab) {
+  if (slab.start[0] != current_.number) MoveTo(dataset, slab.start[0], variable);
+  Use& use = uses_[&variable];
+  use.elements += slab.elements();
+  ++use.calls;
+  const auto found = current_.values.find(&variable);
+  return found != current_.values.end() ? found->second : ByteSpan();
+}
+
+std::vector<const ArraySpec*> RowsAhead::TakeWanted() {
+  std::vector<const ArraySpec*> wanted;
+  std::uint64_t total = 0;
+  for (const auto& [variable, use] : std::exchange(uses_, {})) {
+    const std::uint64_t bytes = BytesOfRow(*variable);
+    const std::uint64_t used = use.elements * SizeOf(variable->dtype);
+    if (2 * used <= bytes || (use.calls == 1 && used > kLargeCallBytes) ||
+        total + bytes > kMostRowBytes) {
+      continue;
+    }
+    wanted.push_back(variable);
+    total += bytes;
+  }
+  return wanted;
+}
+
+// If a fetch fails, the program's own reads say why.
+void RowsAhead::MoveTo(const dataset::Dataset& dataset, std::uint64_t row, const ArraySpec& first) {
+  std::vector<const ArraySpec*> wanted = TakeWanted();
+  const bool goes_on = row == current_.number + 1;
+  if (fetch_.valid() && fetch_.get() && next_->number == row) {
+    std::swap(current_, *next_);
+  } else {
+    // One that reads variable after variable has come back for another.
+    if (!goes_on && std::ranges::count(wanted, &first) == 0) wanted.clear();
+    current_.Plan(row, wanted);
+    if (!dataset.ReadAll(current_.pieces)) current_.values.clear();
+  }
+  if (wanted.empty() || !goes_on || row + 1 == dataset.rows()) return;
+  next_->Plan(row + 1, wanted);
+  fetch_ = std::async(std::launch::async,
+                      [dataset, next = next_.get()] { return dataset.ReadAll(next->pieces); });
+}
+
+}  // namespace sluice::netcdf
