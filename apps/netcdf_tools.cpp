@@ -1,5 +1,7 @@
 #include "netcdf_tools.h"
 
+#include "archive/series/onlooker.h"
+#include "dataset/archived_rows.h"
 #include "launch/process.h"
 
 namespace sluice::cli {
@@ -23,7 +25,27 @@ Result<std::string> Preloads() {
               "this Sluice was built without netCDF's headers, so it lacks the layer");
 }
 
+class Describe {
+ public:
+  void Define(CLI::App& app) { app.group("")->add_option("HEX", folder_)->required(); }
+
+  Status Run() {
+    const Bytes path = dataset::BytesFrom(folder_);
+    return archive::DescribeOldArchive(
+               std::string(reinterpret_cast<const char*>(path.data()), path.size()))
+        .map([](const dataset::Shown& shown) { fmt::print("{}\n", shown.ToJson().dump()); });
+  }
+
+ private:
+  std::string folder_;
+};
+
 }  // namespace
+
+void AddDescribeCommand(const CommandGroup& group) {
+  group.Add<Describe>(dataset::kDescribeCommand,
+                      "Print what an archive of an earlier release shows");
+}
 
 Result<std::unique_ptr<LayerSession>> LayerSession::Begin(const netcdf::Settings& settings) {
   const Result<std::string> preloads = Preloads();

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "command.h"
 #include "settings/launch.h"
 #include "settings/views.h"
 
@@ -32,5 +33,8 @@ class LayerSession {
   std::string preloads_;
   Timeout patience_;
 };
+
+// The hidden command through which such programs, and xarray, learn what an old archive shows.
+void AddDescribeCommand(const CommandGroup& group);
 
 }  // namespace sluice::cli

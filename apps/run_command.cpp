@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "client/run_variables.h"
 #include "connection.h"
+#include "netcdf_tools.h"
 #include "run_netcdf.h"
 #include "run_process.h"
 
@@ -70,6 +71,7 @@ class Launch {
 
 void AddRunCommand(const CommandGroup& group) {
   group.Add<Launch>("run", "Run one launch of a model, under a name that all its ranks share");
+  AddDescribeCommand(group);
 }
 
 }  // namespace sluice::cli

@@ -65,6 +65,10 @@ def gets(client: sluice.Client, shape: tuple[int, int], steps: int) -> None:
                 plain = opened["a"][...]
             with timed(f"{name}: a step by xarray"):
                 shown = dataset.a[0].values
+            with timed(f"{name}: of which indexing"):
+                picked = dataset.a[0]
+            with timed(f"{name}: of which reading"):
+                picked.values  # noqa: B018
             assert np.array_equal(plain, shown)
         with timed(f"{name}: a point's series"):
             series = dataset.a[:, 5, 7].values

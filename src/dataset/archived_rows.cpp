@@ -1,5 +1,6 @@
 #include "dataset/archived_rows.h"
 
+#include <cstdio>
 #include <fstream>
 
 #include "base/text.h"
@@ -46,14 +47,33 @@ std::optional<std::vector<ArchivedRow>> RowsOfLog(const fs::path& archive, const
   return rows;
 }
 
+// Only the archive's own code can tell what an old folder shows, and clients do not have that.
+Result<Shown> AskProgram(const fs::path& archive) {
+  std::error_code unreadable;
+  if (!fs::exists(LogFolderOf(archive), unreadable)) return Fail(Code::kUnavailable, "no log");
+  const std::string command = fmt::format("exec 2>&1; sluice {} -- {}", kDescribeCommand,
+                                          Hex(std::as_bytes(std::span(archive.native()))));
+  // NOLINTNEXTLINE(*-command-processor, cert-env33-c): its one argument is hexadecimal.
+  const std::unique_ptr<FILE, int (*)(FILE*)> answer(::popen(command.c_str(), "re"), ::pclose);
+  std::string text;
+  for (int letter = 0; answer && (letter = std::fgetc(answer.get())) != EOF;)
+    text += static_cast<char>(letter);
+  const Json shown = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (shown.is_object()) return Shown::From(shown);
+  return Fail(Code::kDenied,
+              "{} was last written by release 0.5.0 or earlier. To open it, put this release's "
+              "`sluice` on the PATH. Asking that gave: {}",
+              Quoted(archive.native()), Escaped(text.substr(0, text.find('\n'))));
+}
+
 // Rows are logged, then described and then shown, so the reverse order finds all that they need.
 ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& describe,
                       Status& status) {
   ArchivedRows loaded{archive, describe};
   const auto read_shown = [&] {
     Result<Shown> shown = ReadRecord(Shown::FolderIn(archive), Shown::From);
-    if (shown || !describe || shown.error().code != Code::kUnavailable) return shown;
-    return describe(archive);
+    if (shown || shown.error().code != Code::kUnavailable) return shown;
+    return describe ? describe(archive) : AskProgram(archive);
   };
   std::ifstream numbers(archive / "step" / ".zarray");
   const Result<Json> shown_rows = numbers ? Json::parse(numbers).at("shape").at(0) : Json(0);
@@ -95,13 +115,7 @@ Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive, const Describe&
     }
   }
   if (status.error().code != Code::kUnavailable) return Fail(status.error());
-  std::error_code unreadable;
-  if (!fs::exists(LogFolderOf(archive), unreadable))
-    return Fail(Code::kInvalidArgument, "{} is no archive", Quoted(archive.native()));
-  return Fail(Code::kDenied,
-              "{} was last written by release 0.5.0 or earlier: open it as a Zarr store, until "
-              "`sluice archive` has gone on with it",
-              Quoted(archive.native()));
+  return Fail(Code::kInvalidArgument, "{} is no archive", Quoted(archive.native()));
 }
 
 bool ArchivedRows::IsCurrent() const {

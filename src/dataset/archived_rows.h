@@ -8,6 +8,9 @@
 
 namespace sluice::dataset {
 
+// `sluice` prints an old folder's Shown for this word, and the folder's path in hexadecimal.
+inline constexpr const char* kDescribeCommand = "describe-archive";
+
 struct ArchivedRow {
   Step step = 0;                  // The first of its period.
   std::uint64_t fingerprint = 0;  // That step's, or a hash of all that it was reduced from.
@@ -16,7 +19,8 @@ struct ArchivedRow {
 };
 
 struct ArchivedRows {
-  // Says what a folder shows that only release 0.5.0 or an earlier one has written.
+  // Says what a folder shows that only release 0.5.0 or an earlier one has written. Without
+  // one, the program `sluice` is asked.
   using Describe = std::function<Result<Shown>(const std::filesystem::path& archive)>;
 
   [[nodiscard]] static Result<ArchivedRows> Load(const std::filesystem::path& archive,

@@ -10,6 +10,7 @@ from harness import run
 from launching import PYTHONS, launch, model, stream_of
 
 import sluice
+from support import wait_until
 
 pytest_plugins = ["launch_fixtures"]
 
@@ -136,3 +137,23 @@ def test_a_launch_reads_one_stream_and_writes_another() -> None:
     assert values_of("copy.nc", "v") == [[1] * 40, [2] * 40]
     assert "no complete step" in refused("ncdump", "sluice:nothing")
     assert "give it last" in launch(["true"], pattern="--keep-files", exits=2)
+
+
+def test_a_points_series_reads_only_that_point(client: sluice.Client) -> None:
+    values = np.random.default_rng(0).random((256, 256), np.float32)
+    declaration = sluice.Declaration([sluice.Array("a", "f4", (256, 256))], consumers={"test": 1})
+    with client.writer(stream_of("sea")) as writer:
+        for step in range(40):
+            writer.put(step, {"a": values}, declaration)
+
+    def sent(read: str) -> int:
+        """Bytes for each step."""
+        before = client.status().nodes
+        run(*READ, *model(f"a = netCDF4.Dataset('sluice:sea')['a']; {read}"))
+        both = zip(before, client.status().nodes, strict=True)
+        return sum(now.usage.sent_bytes - was.usage.sent_bytes for was, now in both) // 40
+
+    assert sent("a[:]") > values.nbytes // 2
+    # A read costs more while a slow node is read around.
+    wait_until(lambda: sent("a[:, 5, 7]; [a[n, 5, 7] for n in range(40)]") < 1000)
+    client.rewind(stream_of("sea"), 0)

@@ -6,7 +6,8 @@ namespace sluice::netcdf {
 namespace {
 
 constexpr std::uint64_t kMostRowBytes = 128 * kMiB;
-constexpr std::uint64_t kLargeCallBytes = 1 * kMiB;  // Its own get is cheaper than a copy.
+constexpr std::uint64_t kLargeCallBytes = 1 * kMiB;    // Its own get is cheaper than a copy.
+constexpr std::uint64_t kLeastHiddenBytes = 2 * kMiB;  // Less is not worth waking a thread for.
 
 Box BoxOfRow(const ArraySpec& variable, std::uint64_t row) {
   Box box = geometry::Whole(variable.shape);
@@ -49,6 +50,7 @@ ByteView RowsAhead::Find(const dataset::Dataset& dataset, const ArraySpec& varia
 std::vector<const ArraySpec*> RowsAhead::TakeWanted() {
   std::vector<const ArraySpec*> wanted;
   std::uint64_t total = 0;
+  std::uint64_t calls = 0;
   for (const auto& [variable, use] : std::exchange(uses_, {})) {
     const std::uint64_t bytes = BytesOfRow(*variable);
     const std::uint64_t used = use.elements * SizeOf(variable->dtype);
@@ -58,7 +60,9 @@ std::vector<const ArraySpec*> RowsAhead::TakeWanted() {
     }
     wanted.push_back(variable);
     total += bytes;
+    calls += use.calls;
   }
+  if (calls == 1) wanted.clear();
   return wanted;
 }
 
@@ -74,7 +78,9 @@ void RowsAhead::MoveTo(const dataset::Dataset& dataset, std::uint64_t row, const
     current_.Plan(row, wanted);
     if (!dataset.ReadAll(current_.pieces)) current_.values.clear();
   }
-  if (wanted.empty() || !goes_on || row + 1 == dataset.rows()) return;
+  std::uint64_t bytes = 0;
+  for (const ArraySpec* const each : wanted) bytes += BytesOfRow(*each);
+  if (bytes < kLeastHiddenBytes || !goes_on || row + 1 == dataset.rows()) return;
   next_->Plan(row + 1, wanted);
   fetch_ = std::async(std::launch::async,
                       [dataset, next = next_.get()] { return dataset.ReadAll(next->pieces); });

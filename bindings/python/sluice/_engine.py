@@ -186,6 +186,12 @@ class _Values(BackendArray):
         return self._outer(key.tuple)
 
     def _outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        if not self._stacks and all(type(term) in (int, slice) for term in key):
+            picked = [range(length)[term] for term, length in zip(key, self.shape, strict=True)]
+            ranges = [range(each, each + 1) if type(each) is int else each for each in picked]
+            if all(each.step > 0 for each in ranges):  # The usual case needs nothing of NumPy.
+                values = self._members[0].read(self._array, ranges)
+                return values.reshape([len(each) for each in picked if type(each) is range])
         terms: list[Any] = [
             range(length)[term] if isinstance(term, slice) else from_zero(term, axis, self.shape)
             for axis, (term, length) in enumerate(zip(key, self.shape, strict=True))

@@ -1,12 +1,15 @@
 """Whatever an archive takes of a climate model's fields, it keeps when and where they are."""
 
+import pickle
 import re
+from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray
 
 import sluice
-from lab import SLUICE, Lab, expect, run
+from lab import BUILD, SLUICE, Lab, expect, run
 from lab.adios import adios
 from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
@@ -134,3 +137,26 @@ def test_adios2_time_keeps_its_bounds(lab: Lab) -> None:
     got = {name: each.values.ravel().tolist() for name, each in opened().variables.items()}
     wanted = {"t": [1], "ends": [0, 2], "x": [7], "rain_max": [1]}
     expect(wanted.items() <= got.items(), got)
+
+
+def test_xarray_and_netcdf_open_a_folder_that_only_0_5_wrote(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def put(cluster: Cluster) -> None:
+        arrays = [ARRAYS[0], sluice.Array("tas", "float32", 2, dims="x")]
+        hours = [{"time": np.array(n + 0.5), "tas": np.full(2, n, "f4")} for n in range(3)]
+        put_stream(cluster, arrays, hours)
+
+    old = lab.up("--nodes", 3, program=program_of("0.5.0"))
+    old.call(put)
+    archive(old).must()
+    with monkeypatch.context() as without:
+        without.setenv("PATH", "/nowhere")
+        with pytest.raises(sluice.SluiceError, match="on the PATH"):
+            xarray.open_dataset("out", engine="sluice")
+    monkeypatch.setenv("PATH", str(SLUICE.parent), prepend=":")
+    shown = pickle.loads(pickle.dumps(xarray.open_dataset("out", engine="sluice")))
+    assert (shown.tas.dims, shown.tas[:, 1].values.tolist()) == (("time", "x"), [0, 1, 2])
+    if (BUILD / "lib" / "libsluice_netcdf.so").exists():
+        assert "2, 2 ;" in run(SLUICE, "run", "--netcdf", "--", "ncdump", "out").must().text
+    assert not Path("out/.sluice/shown").exists()
