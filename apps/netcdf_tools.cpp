@@ -1,5 +1,7 @@
 #include "netcdf_tools.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "archive/series/onlooker.h"
 #include "dataset/archived_rows.h"
 #include "launch/process.h"
@@ -61,6 +63,30 @@ Result<std::unique_ptr<LayerSession>> LayerSession::Begin(const netcdf::Settings
   if (std::error_code error; !begun && settings.rules.empty())
     begun = begin_in(fs::absolute(fs::temp_directory_path(error), error));
   return begun.map([&] { return std::move(session); });
+}
+
+Result<std::unique_ptr<LayerSession>> LayerSession::ToRead(const std::string& cluster_file,
+                                                           Timeout patience) {
+  return Begin({.launch = DrawRunName(),
+                .run = "",
+                .folder = fs::current_path(),
+                .cluster_file = fs::absolute(cluster_file),
+                .patience = patience});
+}
+
+Status LayerSession::HandOver(const Client& client, const std::string& stream, Step step,
+                              std::vector<std::string>& command,
+                              std::map<std::string, std::string>& variables) const {
+  const Result<std::string> file = Show(
+      {stream, "", step, step}, [&] { return client; }, 0);
+  if (!file) return Fail(Code::kSystem, "it cannot be shown as a file: {}", file.error().message);
+  for (std::string& word : command) {
+    boost::replace_all(word, "{step}", std::to_string(step));
+    boost::replace_all(word, "{file}", *file);
+  }
+  variables.merge(Variables());
+  variables["SLUICE_FILE"] = *file;
+  return {};
 }
 
 LayerSession::~LayerSession() {

@@ -14,6 +14,9 @@ class LayerSession {
  public:
   [[nodiscard]] static Result<std::unique_ptr<LayerSession>> Begin(
       const netcdf::Settings& settings);
+  // For programs that write nothing to Sluice.
+  [[nodiscard]] static Result<std::unique_ptr<LayerSession>> ToRead(const std::string& cluster_file,
+                                                                    Timeout patience);
   LayerSession(const LayerSession&) = delete;
   LayerSession& operator=(const LayerSession&) = delete;
   ~LayerSession();
@@ -24,6 +27,10 @@ class LayerSession {
   // Gives the path of a file that stands for those rows. It replaces the last of that `number`.
   [[nodiscard]] Result<std::string> Show(const dataset::Sources& sources,
                                          const netcdf::Connect& connect, std::size_t number) const;
+  // Gives a worker's command that one step as a file.
+  [[nodiscard]] Status HandOver(const Client& client, const std::string& stream, Step step,
+                                std::vector<std::string>& command,
+                                std::map<std::string, std::string>& variables) const;
 
  private:
   LayerSession(std::filesystem::path folder, std::string preloads, Timeout patience)

@@ -16,6 +16,7 @@
 #include "client/archive_calls.h"
 #include "connection.h"
 #include "launch/interrupt.h"
+#include "netcdf_tools.h"
 
 namespace sluice::cli {
 namespace {
@@ -106,12 +107,20 @@ class Work {
     app.add_option("--max-deliveries", options_.max_deliveries,
                    "Go on after a command fails, and set a step aside after so many tries")
         ->transform(Number(1, UINT32_MAX));
+    app.add_flag("--netcdf", gives_files_,
+                 "The command reads its step through netCDF. In its words, {file} stands for that "
+                 "file and {step} for the step's number");
     connection_.Define(app);
   }
 
   Status Run() {
     const Result<Client> client = connection_.Connect();
     if (!client) return Fail(client.error());
+    if (gives_files_) {
+      auto session = LayerSession::ToRead(connection_.cluster_file(), connection_.Patience());
+      if (!session) return Fail(session.error());
+      layer_ = std::move(*session);
+    }
     const Result<Reader> worker = client->OpenWorker(stream_, group_, options_, connection_.Rest());
     if (!worker) return Fail(worker.error());
     for (;;) {
@@ -129,14 +138,18 @@ class Work {
  private:
   Status WorkOn(const Client& client, const OpenStep& step) {
     SaySkipped(step.skipped());
+    std::vector<std::string> command = command_;
+    std::map<std::string, std::string> variables{
+        {"SLUICE_CLUSTER", connection_.cluster_file()},
+        {"SLUICE_STREAM", stream_},
+        {"SLUICE_STEP", std::to_string(step.step())},
+        {"SLUICE_STEP_ATTEMPT", std::to_string(step.attempt())},
+        {"SLUICE_DELIVERY", std::to_string(step.delivery())}};
     const Status ran =
-        RunToItsEnd(command_,
-                    EnvironmentWith({{"SLUICE_CLUSTER", connection_.cluster_file()},
-                                     {"SLUICE_STREAM", stream_},
-                                     {"SLUICE_STEP", std::to_string(step.step())},
-                                     {"SLUICE_STEP_ATTEMPT", std::to_string(step.attempt())},
-                                     {"SLUICE_DELIVERY", std::to_string(step.delivery())}}),
-                    options_.time_limit);
+        (layer_ ? layer_->HandOver(client, stream_, step.step(), command, variables) : Status())
+            .and_then([&] {
+              return RunToItsEnd(command, EnvironmentWith(variables), options_.time_limit);
+            });
     if (!ran) {
       std::ignore = step.Unpin(connection_.Rest());
       if (!launch::Interrupted() &&
@@ -166,6 +179,8 @@ class Work {
   std::string stream_;
   std::string group_;
   std::vector<std::string> command_;
+  bool gives_files_ = false;
+  std::unique_ptr<LayerSession> layer_;
   WorkerOptions options_;
 };
 

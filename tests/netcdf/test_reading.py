@@ -7,7 +7,7 @@ import netCDF4
 import numpy as np
 import pytest
 from harness import run
-from launching import PYTHONS, launch, model, stream_of
+from launching import PYTHONS, launch, model, series, stream_of
 
 import sluice
 from support import wait_until
@@ -157,3 +157,18 @@ def test_a_points_series_reads_only_that_point(client: sluice.Client) -> None:
     # A read costs more while a slow node is read around.
     wait_until(lambda: sent("a[:, 5, 7]; [a[n, 5, 7] for n in range(40)]") < 1000)
     client.rewind(stream_of("sea"), 0)
+
+
+def test_a_worker_releases_only_what_its_tool_has_done(client: sluice.Client) -> None:
+    run("sluice", "subscribe", stream_of(), "means")
+    launch(model("leg([1, 2, 3])"), readers=[])
+    work = ["sluice", "work", stream_of(), "means", "--netcdf", "--"]
+    Path("0").mkdir()
+    tool = ["cdo", "-s", "mulc,2", "{file}", "{step}/twice.nc"]
+    assert subprocess.run([*work, *tool], check=False).returncode == 1  # It lacks the folder 1.
+    assert series(client) == [2, 3]
+    run(*work, "sh", "-c", 'mkdir {step}; cdo -s mulc,2 "$SLUICE_FILE" {step}/twice.nc')
+    assert series(client) == []
+    for step in range(3):
+        assert np.ravel(values_of(f"{step}/twice.nc", "u")).tolist() == [2 * step + 2] * 40
+    assert not list(Path(".sluice-netcdf").glob("launch-*"))
