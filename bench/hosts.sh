@@ -4,6 +4,9 @@
 set -euo pipefail
 sluice=$1 workload=${2:-$(dirname "$0")/workloads/mesh-hosts.json}
 : "${HOSTS:=2}" "${NODES:=32}" "${MEMORY:=192MiB}" "${MBIT:=5000}" "${MTU:=9000}" "${PACKETS_PER_S:=0}"
+if ((PACKETS_PER_S && MBIT * 125000 / PACKETS_PER_S > 65535)); then
+  echo "the kernel charges a packet 65,535 bytes at most: lower MBIT, or raise PACKETS_PER_S" >&2 && exit 2
+fi
 if (($$ != 1)); then exec unshare --net --mount --pid --ipc --fork --kill-child --mount-proc bash "$0" "$@"; fi
 ulimit -n "$(ulimit -Hn)"
 mount -t tmpfs none /dev/shm

@@ -58,6 +58,9 @@ class Channel {
   virtual void Limit(std::size_t head_bytes, std::size_t body_bytes) = 0;
   // See Receiver::MayGather, which not every kind of channel calls.
   virtual void Resume() {}
+  // For one whose users watch it themselves whenever they wait for it. While it is idle, the kernel
+  // then probes its peer every few minutes, and not every few seconds.
+  virtual void ProbeRarely() {}
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
   // Those, and the sent ones that the peer's machine has yet to acknowledge. It asks the kernel.
   [[nodiscard]] virtual std::size_t UndeliveredBytes() const { return UnsentBytes(); }

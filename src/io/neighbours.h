@@ -19,4 +19,9 @@ class Neighbours {
   virtual void Ring(Bell bell) = 0;
 };
 
+// Processes in different time namespaces may see each other's times as in the future.
+[[nodiscard]] inline bool Within(Duration span, Instant then, Instant now) {
+  return then > now - span && then < now + span;
+}
+
 }  // namespace sluice::io

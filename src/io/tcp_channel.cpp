@@ -26,6 +26,8 @@ constexpr std::size_t kFirstLookahead = 8 * kKiB;
 constexpr std::size_t kBytesPerTurn = kMiB;
 // An errand has a copy of its bytes, which must cost far less than sending them.
 constexpr std::size_t kMostErrandBytes = 16 * kKiB;
+// Firewalls and NAT commonly forget a connection that has been idle for four minutes.
+constexpr int kRareKeepaliveSeconds = 200;
 
 std::optional<std::chrono::system_clock::time_point> StampOf(const msghdr& message) {
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
@@ -72,6 +74,11 @@ void TcpChannel::Resume() {
   if (long_head_ != LongHead::kHeldBack) return;
   long_head_ = LongHead::kGathering;
   loop_.ServeAgain(*this);
+}
+
+void TcpChannel::ProbeRarely() {
+  probes_rarely_ = true;
+  if (socket_) SetOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kRareKeepaliveSeconds);
 }
 
 std::size_t TcpChannel::UndeliveredBytes() const {
@@ -181,6 +188,7 @@ void TcpChannel::FinishConnecting() {
       connecting_.erase(socket);
       StopConnecting();
       SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+      if (probes_rarely_) ProbeRarely();
       state_ = State::kOpen;
       return;
     }

@@ -20,6 +20,7 @@ class TcpChannel : public Channel, private Watcher {
   void Send(Frame frame) override;
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
   void Resume() override;
+  void ProbeRarely() override;
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] std::size_t UndeliveredBytes() const override;
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override;
@@ -79,6 +80,7 @@ class TcpChannel : public Channel, private Watcher {
   bool writable_ = false;
   bool receiving_ = false;
   bool corked_ = false;
+  bool probes_rarely_ = false;
   bool peer_done_ = false;  // The end of the stream is queued, and will raise no new edge.
   std::vector<Endpoint> untried_;
   std::vector<Descriptor> connecting_;  // The first to succeed becomes `socket_`.

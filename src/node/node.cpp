@@ -143,6 +143,7 @@ class StagingNode final : public Node {
     port_.Accept(std::move(channel));
   }
   void AcceptData(std::size_t loop, std::unique_ptr<io::Channel> channel) override {
+    channel->ProbeRarely();
     data_servers_[loop]->Serve(
         wire::Admit(*io_.data[loop], std::move(channel), self_.cluster.credentials));
   }

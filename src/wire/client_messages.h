@@ -30,6 +30,8 @@ struct Ping {
   std::vector<HoldUp> held_up{};
   bool bare = false;  // It only renews the lease, and says nothing of the writers.
   std::optional<std::vector<Token>> pins{};  // All that the client has, or is asking for.
+  // Idle clients of its host, each of which would have sent a ping with nothing else in it.
+  std::vector<SessionId> neighbours{};
 };
 struct Pong {
   using Growable = void;

@@ -7,33 +7,55 @@
 namespace sluice::test {
 namespace {
 
-using HeldThread = FlowTest;
+class HeldThread : public FlowTest {
+ protected:
+  // What a reader is told of a producer's next step, while that has a thread held. `hold` makes it
+  // wait for the future, and gives the call to wait for afterwards, if any.
+  template <class Hold>
+  Status OpenWhileHeld(Timeout wait, Hold hold) {
+    Start();
+    Flow model = NewFlow({.fill_timeout = 4s});
+    Flow analysis = NewFlow(model.spec());
+    Must(model.Produce(0));
+    Must(model.writer().Detach());
+
+    const auto driver = Must(client::Driver::Create(
+        {.cluster_file = cluster().cluster_file(), .connect_timeout = kPatience}));
+    const auto writer = Must(driver->Run<client::Session::WriterPtr>(
+        kPatience, [&](client::Session& session, client::Tries& tries) {
+          return session.OpenWriter(tries, model.spec().stream, 0, {});
+        }));
+
+    std::promise<void> let_go;
+    const auto held = hold(*driver, let_go.get_future().share());
+    const Result<OpenStep> next = analysis.reader().Open(1, wait);
+    let_go.set_value();
+    if (held) driver->Wait(held);
+    return next.map([](const OpenStep& /*step*/) {});
+  }
+};
 
 TEST_F(HeldThread, CostsAProducerNoLease) {
-  Start();
-  Flow model = NewFlow({.fill_timeout = 4s});
-  Flow analysis = NewFlow(model.spec());
-  Must(model.Produce(0));
-  Must(model.writer().Detach());
-
-  const auto driver = Must(client::Driver::Create(
-      {.cluster_file = cluster().cluster_file(), .connect_timeout = kPatience}));
-  const auto writer = Must(driver->Run<client::Session::WriterPtr>(
-      kPatience, [&](client::Session& session, client::Tries& tries) {
-        return session.OpenWriter(tries, model.spec().stream, 0, {});
-      }));
-
-  std::promise<void> let_go;
-  const auto held = driver->Start<void>(
-      client::Mode::kBackground, kPatience,
-      [freed = let_go.get_future().share()](client::Session& session, client::Tries& tries) {
-        freed.wait();
-        return session.Connect(tries);
+  const Status opened =
+      OpenWhileHeld(8s, [](client::Driver& driver, const std::shared_future<void>& freed) {
+        return driver.Start<void>(client::Mode::kBackground, kPatience,
+                                  [freed](client::Session& session, client::Tries& tries) {
+                                    freed.wait();
+                                    return session.Connect(tries);
+                                  });
       });
-  const Result<OpenStep> next = analysis.reader().Open(1, 2 * model.spec().fill_timeout);
-  let_go.set_value();
-  driver->Wait(held);
-  EXPECT_TRUE(FailsWith(next, Code::kNotYet));
+  EXPECT_TRUE(FailsWith(opened, Code::kNotYet));
+}
+
+// An open bug: journal/bugs/starved_rank_is_called_incomplete.md. The reader should be told
+// kNotYet here too, so this fails once that is mended.
+TEST_F(HeldThread, StillCostsTheLeaseIfItIsTheKeeper) {
+  const Status opened =
+      OpenWhileHeld(kPatience, [](client::Driver& driver, const std::shared_future<void>& freed) {
+        driver.Tell([freed](client::Session& /*session*/) { freed.wait(); });
+        return std::shared_ptr<client::Driver::Slot>();
+      });
+  EXPECT_TRUE(FailsWith(opened, Code::kProducerLost));
 }
 
 }  // namespace

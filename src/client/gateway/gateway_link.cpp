@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/periods.h"
 #include "base/text.h"
@@ -29,6 +30,13 @@ constexpr int kLullMargin = 3;
 constexpr Duration kPatienceWithoutWitness = 1s;
 constexpr Duration kLeastStay = 250ms;
 
+// So that a short job or command shares no memory.
+constexpr Duration kIdleBeforeJoining = 1s;
+// An idle tick, and a little for the answer.
+constexpr Duration kLongestUnspokenFor = kLongestTick + kShortestTick;
+// One that is spoken for still tries its own way to its gateway, sooner than TCP would.
+constexpr Duration kOwnPingPeriod = 8s;
+
 constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
 constexpr std::size_t kSilencesBeforeReturning = 5;
@@ -38,6 +46,10 @@ constexpr int kRoundTripsToConnect = 5;
 
 bool HasGone(const ClusterMap::Node& node) {
   return node.state == NodeState::kDead || node.state == NodeState::kRemoved;
+}
+
+bool SaysNothing(const wire::Ping& ping) {
+  return ping.putting.empty() && ping.held_up.empty() && !ping.pins;
 }
 
 }  // namespace
@@ -66,6 +78,7 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
   }
   asked_[serial_] = {std::move(on_reply), std::move(on_held), needs_leader};
   active_at_ = loop_.Now();
+  if (voice_) voice_->TakeWordBack();
   if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
   return {*this, serial_};
 }
@@ -152,6 +165,8 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   if (pong.healthy || !pong.awaiting.empty()) awaited_ = pong.awaiting;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
   voter_calls_.NoteGatewaysAnswer(pong);
+  said_nothing_ &= pong.healthy;
+  if (voice_) pong.healthy ? voice_->NoteAnswered(View()) : voice_->NoteUnanswered();
   pong.healthy ? NoteHeard() : CallVotersIfDue({});
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
@@ -224,7 +239,8 @@ Status GatewayLink::Dial() {
       wire::DialAnyCard(loop_, address_, cards, turn_++, credentials()), user);
   dialled_at_ = loop_.Now();
   silence_.ForgetChannel();
-  SendPing();
+  if (voice_) voice_->NoteUnanswered();
+  SendPing(hooks_.ping());
   return {};
 }
 
@@ -290,8 +306,9 @@ Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What
   return {};
 }
 
-void GatewayLink::SendPing() {
-  wire::Ping ping = hooks_.ping();
+void GatewayLink::SendPing(wire::Ping ping) {
+  said_nothing_ = SaysNothing(ping);
+  if (voice_ && !said_nothing_) voice_->TakeWordBack();
   ping.attached = ever_answered_;
   ping.seen = seen_;
   (void)Send(kUnasked, {}, std::move(ping));
@@ -299,6 +316,35 @@ void GatewayLink::SendPing() {
   awaiting_pong_ = true;
   witnessed_at_.reset();
   silence_.End();
+}
+
+std::uint64_t GatewayLink::View() const {
+  std::uint64_t view =
+      HashOf(map_.era, map_.version, shunning_.version.first, shunning_.version.second);
+  for (const NodeId voter : voter_calls_.voters()) view = HashOf(view, voter);
+  return view;
+}
+
+bool GatewayLink::RenewWithHost() {
+  const Instant now = loop_.Now();
+  if (!said_nothing_ || !asked_.empty() || active_at_ >= pinged_at_) return false;
+  if (!voice_ && now - active_at_ < kIdleBeforeJoining) return false;
+  wire::Ping ping = hooks_.ping();
+  if (SaysNothing(ping)) {
+    if (!voice_) voice_.emplace(loop_, credentials(), ping.session);
+    voice_->LeaveWord();
+    const Instant spoken_for_at = voice_->SpokenForAt(View());
+    const bool is_spoken_for = spoken_for_at > now - kLongestUnspokenFor;
+    if (is_spoken_for) {
+      voter_calls_.NoteSpokenFor(now - spoken_for_at);
+      NoteHeard();
+    }
+    ping.neighbours = voice_->TakeWords();
+    const Duration period = is_spoken_for ? kOwnPingPeriod : kLeasePeriod;
+    if (ping.neighbours.empty() && now - pinged_at_ < period) return true;
+  }
+  SendPing(std::move(ping));
+  return true;
 }
 
 void GatewayLink::Withdraw(std::uint64_t id) {
@@ -338,7 +384,8 @@ void GatewayLink::Watch(Duration period) {
       patience_changed_at_ = now;
     }
     const bool waiting = !asked_.empty() && now - active_at_ >= kShortestTick / 2;
-    if (waiting || now - pinged_at_ >= kLeasePeriod) SendPing();
+    if (RenewWithHost()) return;
+    if (waiting || now - pinged_at_ >= kLeasePeriod) SendPing(hooks_.ping());
     return;
   }
   if (scouts_.Answered().value_or(address_) != address_) return MoveOn("does not answer");

@@ -1,6 +1,6 @@
 // A client's connection to its gateway, which may be any node. It renews the client's lease, and
 // moves to another node when this one is silent, shunned or cut off from the leader. Meanwhile
-// the voters renew the lease.
+// the voters renew the lease. While it is idle on a crowded host, a neighbour does.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,7 @@
 
 #include "base/recent_peak.h"
 #include "client/gateway/gateway_connection.h"
+#include "client/gateway/host_voice.h"
 #include "client/gateway/scouts.h"
 #include "client/gateway/voter_calls.h"
 #include "io/shortage.h"
@@ -111,7 +112,11 @@ class GatewayLink final : private io::Receiver {
   Address Choose();
   void Identify();
   Status Send(std::uint64_t id, Timeout patience, wire::Request::What what);
-  void SendPing();
+  void SendPing(wire::Ping ping);
+  // At a tick with no answer owed. False if it has to ping as it would alone.
+  bool RenewWithHost();
+  // What it knows of the nodes' health and roles, in short.
+  [[nodiscard]] std::uint64_t View() const;
   void Withdraw(std::uint64_t id);
   void Arm(Duration period);
   void Tick(Duration period);
@@ -146,6 +151,9 @@ class GatewayLink final : private io::Receiver {
   Instant dialled_at_;
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, Asked> asked_;
+
+  std::optional<HostVoice> voice_;  // Since it was first idle.
+  bool said_nothing_ = false;       // In its last ping, which a node with a leader has answered.
 
   Instant active_at_;  // The last request or reply.
   Instant pinged_at_;

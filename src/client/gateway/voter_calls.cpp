@@ -25,6 +25,10 @@ void VoterCalls::NoteGatewaysAnswer(const wire::Pong& pong) {
   if (pong.healthy) until_turn_ = std::min<Duration>(until_turn_, lifeline_.spread);
 }
 
+void VoterCalls::NoteSpokenFor(Duration ago) {
+  until_missed_ = std::max(until_missed_, kMissedAfter - ago);
+}
+
 void VoterCalls::Learn(const wire::Pong& pong) {
   if (!pong.healthy && !lifeline_.voters.empty()) return;
   lifeline_.voters = pong.lifeline.voters;

@@ -28,6 +28,9 @@ class VoterCalls {
       : loop_(loop), on_heard_(std::move(on_heard)) {}
 
   void NoteGatewaysAnswer(const wire::Pong& pong);
+  // A neighbour's gateway has answered a renewal that was sent that long ago.
+  void NoteSpokenFor(Duration ago);
+  [[nodiscard]] const std::vector<NodeId>& voters() const { return lifeline_.voters; }
   // `awake` is the time since the last call, less any in which this process did not run.
   [[nodiscard]] bool Due(Duration awake);
   [[nodiscard]] WayToVoters WayIn(const ClusterMap& map,

@@ -63,7 +63,9 @@ class ControlPort::Connection final : public io::Receiver {
 
   void RepeatLease() const {
     if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) {
-      port_.NoteRenewal(BarePing());
+      wire::Ping ping = BarePing();
+      ping.neighbours = neighbours_;
+      port_.NoteRenewal(ping);
     }
   }
 
@@ -190,6 +192,8 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
     session_ = ping.session;
+    if (ping.neighbours.size() * sizeof(SessionId) <= kLongMessageBytes)
+      neighbours_ = ping.neighbours;
     port_.NoteRenewal(ping);
     Reply(id, parts_.pong());
   }
@@ -311,6 +315,7 @@ class ControlPort::Connection final : public io::Receiver {
   SessionId session_{};
   Intake::Room room_;  // Of the request that is arriving, or being handled.
   std::shared_ptr<const void> room_for_peer_;
+  std::vector<SessionId> neighbours_;  // Those that its last ping spoke for.
   io::Silence silence_;
   std::map<std::uint64_t, Call> open_;
 };
@@ -378,7 +383,9 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 }
 
 void ControlPort::NoteRenewal(const wire::Ping& ping) {
-  (ping.bare ? leases_.bare_sessions : leases_.sessions).push_back(ping.session);
+  std::vector<SessionId>& sessions = ping.bare ? leases_.bare_sessions : leases_.sessions;
+  sessions.push_back(ping.session);
+  sessions.insert(sessions.end(), ping.neighbours.begin(), ping.neighbours.end());
   leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
   leases_.held_up.insert(leases_.held_up.end(), ping.held_up.begin(), ping.held_up.end());
   if (ping.pins) leases_.pins.emplace_back(ping.session, *ping.pins);

@@ -37,11 +37,7 @@ struct alignas(kCacheLineBytes) Line::Slot {
   ParcelRing::SharedPlace request;
   ParcelRing::SharedPlace reply;
 
-  // Processes in different time namespaces may see each other's times as in the future.
-  [[nodiscard]] bool Lapsed(Instant now) const {
-    const Instant then = alive_at;
-    return then < now - kTicketLapse || then > now + kTicketLapse;
-  }
+  [[nodiscard]] bool Lapsed(Instant now) const { return !io::Within(kTicketLapse, alive_at, now); }
 };
 
 // The rings follow.

@@ -5,6 +5,8 @@
 #include <bit>
 #include <numeric>
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "transfer/flow/node_path.h"
 #include "transfer/flow/waiting_room.h"
 
@@ -103,10 +105,7 @@ void Include(SharedNodes& nodes, NodeId node) {
   if ((word.load(kRelaxed) & bit) == 0) word |= bit;
 }
 
-// Processes in different time namespaces may see each other's times as in the future.
-bool Within(Duration span, Instant then, Instant now) {
-  return then > now - span && then < now + span;
-}
+using io::Within;
 
 bool IsOfRanksAndMemory(Traffic traffic) {
   return traffic == Traffic::kPuts || traffic == Traffic::kGets;
@@ -142,6 +141,12 @@ struct Board::Memory {
   }
   SharedQueue& operator[](Traffic traffic) { return queues[static_cast<std::size_t>(traffic)]; }
 };
+
+std::string BoardName(const wire::Credentials& credentials) {
+  Bytes secret = Encode(credentials.cluster_id);
+  secret.insert(secret.end(), credentials.key.begin(), credentials.key.end());
+  return fmt::format("{:016x}", DigestOf(secret).low);
+}
 
 Board::Board(io::Loop& loop, std::string_view name, io::Task on_ring)
     : loop_(loop),

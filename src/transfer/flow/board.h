@@ -18,6 +18,7 @@
 #include "transfer/flow/answer.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/card_loads.h"
+#include "wire/handshake.h"
 
 namespace sluice::transfer {
 
@@ -29,6 +30,9 @@ inline constexpr std::size_t kTrafficKinds = 4;
 inline constexpr Duration kSeatRenewal = 25ms;
 // since its claim no longer counts once it has shown no life for this long.
 inline constexpr Duration kClaimLapse = 60ms;
+
+// Tells a cluster from others on the host. Only those who hold the key can guess it.
+[[nodiscard]] std::string BoardName(const wire::Credentials& credentials);
 
 class Board {
  public:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "io/shortage.h"
 
 namespace sluice::transfer {
@@ -42,12 +41,6 @@ constexpr Duration kFailureMemory = 20s;
 std::uint64_t MostInFlight(Duration path) {
   constexpr std::uint64_t kBytesPerMillisecond = 2 * kMiB;
   return std::clamp<std::uint64_t>(path / 1ms * kBytesPerMillisecond, 8 * kMiB, 64 * kMiB);
-}
-
-std::string BoardName(const wire::Credentials& credentials) {
-  Bytes secret = Encode(credentials.cluster_id);
-  secret.insert(secret.end(), credentials.key.begin(), credentials.key.end());
-  return fmt::format("{:016x}", DigestOf(secret).low);
 }
 
 // Repair aims for a queue so many times shorter than ranks do. See journal/repair-under-load.md.

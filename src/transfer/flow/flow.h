@@ -35,7 +35,6 @@ class Flow {
   [[nodiscard]] Duration ExpectedWait(NodeId node) const;
   // The host's. Until then it is one that keeps nothing.
   [[nodiscard]] AddressBook addresses() const;
-  // Tells its cluster from others on the host. Only those who hold the key can guess it.
   [[nodiscard]] const std::string& board_name() const { return board_name_; }
   [[nodiscard]] DuplexLoads& cards() { return cards_; }
   // Some request or answer has come further on its way, though it is not whole yet.

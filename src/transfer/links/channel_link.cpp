@@ -159,7 +159,9 @@ io::Channel& ChannelLink::Connection() {
   if (!channel_) {
     const Address address = observer_.addresses().Find(node_, way_.to);
     unnoted_ = address == way_.to;
-    channel_ = wire::DialOver(loop_, loop_.ConnectFrom(way_.from, address), address, credentials_);
+    std::unique_ptr<io::Channel> connecting = loop_.ConnectFrom(way_.from, address);
+    connecting->ProbeRarely();
+    channel_ = wire::DialOver(loop_, std::move(connecting), address, credentials_);
     channel_->Limit(wire::kMaxDataHeadBytes, wire::kMaxDataBodyBytes);
     channel_->Start(*this);
   }

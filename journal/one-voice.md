@@ -1,0 +1,58 @@
+# One voice for a host
+
+## The problem
+
+At full size, [idle ranks took a third of the packets that a slow host could move, and with keepalives all of them](where-the-time-goes.md).
+
+I counted on one emulated host with 128 writers, 4 readers and 16 nodes. `bench/hosts.sh` ran a mesh of 256 KiB a rank with 28 s of compute in each step, and a packet socket on the host's switch port sorted what passed.
+
+| Packets a second while the model computes | Before | After |
+|---|--:|--:|
+| Pings and their answers | 548 | 75 |
+| Bare acknowledgements of those answers | 274 | 38 |
+| Keepalives on 680 data connections | 270 | 0 |
+| All | 1,090 | 113 |
+
+The first two rows are the voice's gain, and the third is that of rarer probes. Keepalives came as one burst of 2,700 packets, 10 s after each step, and would recur every 10 s. They grow with ranks times nodes.
+Of what is left, about 50 are the four waiting readers' and the status calls', and 48 are each rank's own ping every 8 s.
+
+## Keepalives
+
+Nothing waits on an idle data connection. A client watches a link itself as soon as it asks something, and gives up after 100 ms. A node counts the stalls of each transfer, and closes idle connections when it needs their places.
+So both ends now probe after 200 s, which is just soon enough for firewalls that forget a connection in four minutes. A vanished host's idle data connections stay on a node for that long, where it was 30 s.
+
+Control connections keep their 10 s, since a node counts its clients by them. Their pings come sooner, so no probe is sent.
+
+## Leases
+
+| Option | Verdict |
+|---|---|
+| Ping less often | Leases would have to be longer, so deaths would show later. Not built |
+| One process holds the host's control connection | Every call would pass through a process that the job may stop or kill. Not built |
+| Pings ride in a `Line`, as gets do | That needs two rings and several timers for each ping. An idle client's loop turns only every 250 ms, so it would cost more wake-ups than it saves packets. Not built |
+| A host's ranks choose one gateway, whose answer then holds for all | 192 hosts on 128 nodes would leave a fifth of the nodes with no client, and some with four hosts. Not built |
+| Ranks leave word in shared memory, and any of them speaks (chosen) | It needs no new wake-up, thread or election |
+
+At each tick, a client that has no call and nothing to report writes the time in its slot. The first to tick 125 ms after the last speaker takes the fresh words along in its own ping, to its own gateway.
+When a node with a leader has answered, it marks them. A client whose mark is 300 ms old pings as it would alone. So nobody is renewed who has not just run, and a speaker that stops costs one late ping.
+
+A quiet rank no longer tests its own gateway twice a second. So the speaker also leaves a hash of the map's version, the list of shunned nodes and the voters. A rank that has another pings at once.
+In the simulator all ranks have left a paused gateway within 1.2 s, and their next put takes under 50 ms.
+
+Fewer than eight idle clients send less by themselves, and do so. A client joins only after a second of idleness, so short commands share no memory.
+
+### What it costs
+
+- A word waits for the next speaker, so the last renewal may come just after its rank has died. In ten seeded runs the latest verdict came after 2,292 ms, against 2,220 for ranks that ping alone.
+- A cut between one host and one node, which no other node sees, shows at the rank's next call or within 8 s. It was half a second. That call then waits for its gateway as if the cut had come just then.
+- The leader hears of an idle client four times a second, not twice. Each time is 8 bytes.
+
+### Wrong guesses
+
+- *A reader's ping is empty while its pins do not change.* The leader ends a stray pin only after an unbroken run of lists without it. So a client that has ever pinned a step pings for itself.
+- *Leaving word every other tick is enough.* A rank learns only at its next tick whether it was spoken for, so the gap could have reached 750 ms. It is 550 at most.
+
+## What is left
+
+Ranks that wait for an answer still ping their own gateways, 4 to 20 times a second, since that is how a dead gateway shows within 200 ms. During steps on a host with 7,000 packets a second,
+all control traffic was a fifth to a quarter of the packets, calls included. Bare acknowledgements on data connections were 40% to 50%. Nothing here has run on many machines.
