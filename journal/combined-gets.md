@@ -101,7 +101,7 @@ The goals were 1.3 times plain TCP, and 1.4 with capped packets. It is at about 
 - Any rank may carry, so in time all connect to every node. Preferring ranks that have connections would keep those few and warm.
 - On a fast link the copies cost more than the requests that they save. Gets that would all be through in a few round trips should go alone.
 
-Puts do not combine yet. The line knows requests and replies only as bytes, so they can have one of their own, with a large ring for requests. Work may be done twice there, which the ledger's judging of each member of a batch allows.
+[Combining puts too](combined-puts.md) was built, and did not win. That page also tries a wait before a get is offered.
 
 ## Attacks on real processes
 
