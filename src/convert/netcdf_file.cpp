@@ -46,7 +46,7 @@ Status NetcdfFile::PutAttributes(int file, int variable,
                   each.numbers.data());
       }
       if (texts.size() != 1)
-        return as(kStringType, texts.size(), std::bit_cast<const void*>(texts.data()));
+        return as(kStringType, texts.size(), static_cast<const void*>(texts.data()));
       return as(dataset::NetcdfTypeOf(DType::kText), each.texts[0].size(), texts[0]);
     };
     int code = put(each.name);

@@ -171,7 +171,7 @@ Status Outputs::Write(const Source& source, const dataset::Dataset& part, const 
     reported = std::chrono::steady_clock::now();
     options_.tell(fmt::format("Writing {}: {:.0f}%", Quoted(path.native()), 100 * share));
   };
-  const Status status =
+  Status status =
       Layout::Of(source, part, rows, label != kUndated)
           .and_then([&](Layout layout) {
             std::erase_if(layout.attributes,

@@ -40,7 +40,7 @@ def header(path: str) -> dict[str, Any]:
         own = {
             name: (each.dtype, each.dimensions, vars(each)) for name, each in file.variables.items()
         }
-        return own | vars(file)
+        return {**own, **vars(file)}
 
 
 @pytest.mark.skipif(not (BUILD / "lib/libsluice_netcdf.so").exists(), reason="needs the layer")

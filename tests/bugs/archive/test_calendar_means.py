@@ -195,8 +195,9 @@ def test_step_that_cannot_be_dated_is_kept(
 ) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect().writer("s") as model:
-        put(model, 0, **{"time": 1} | first)
-        put(model, 1, **{"time": 2} | second)
+        for step, said in enumerate([first, second]):
+            given: dict[str, Any] = {"time": step + 1, **said}
+            put(model, step, **given)
     refused = archive(cluster, "--mean", "month")
     assert (refused.code, cluster.steps()) == (1, [1])
     assert cause in refused.err

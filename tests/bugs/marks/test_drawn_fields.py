@@ -70,8 +70,9 @@ def of_present(fields: list[Field], statistic: str) -> Meanings:
     meanings = {}
     for each in fields:
         rows = np.array([row.counted if row else ABSENT for row in each.rows])
-        days = np.ma.masked_where(np.isnan(rows), rows).reshape(-1, PERIOD, LENGTH)
-        hours = np.diff(HOURS).reshape(-1, PERIOD, 1) * ~np.ma.getmaskarray(days)
+        rows = rows.reshape(-1, PERIOD, LENGTH)
+        days: Any = np.ma.masked_where(np.isnan(rows), rows)  # type: ignore[no-untyped-call]
+        hours = np.diff(HOURS).reshape(-1, PERIOD, 1) * ~np.isnan(rows)
         wanted = (
             (days * hours).sum(1) / hours.sum(1)
             if statistic == "mean"
