@@ -32,6 +32,7 @@ Only Sluice syncs its file. In every row the two files have the same size, to 0.
 Nearly all of the gain is from the threads: one alone is up to 10% faster than `nccopy`, though it also decodes the archive.
 The limit is an eighth of the CPU time, which is 1.79 s for the 40 large steps. Small arrays take 0.71 s against 0.45,
 which was not profiled. The header is written by one thread, and so is each chunk's entry in HDF5's index.
+The list of rows does grow with the archive, but 400 and 3,543 rows of 1 KiB both took 31 MiB, in a build that was not optimised.
 
 ISA-L, which Sluice already links, writes the same format. These are single runs of the 4 large steps on a loaded machine.
 
