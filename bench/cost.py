@@ -58,7 +58,6 @@ class Model:
         self.cores = sorted(os.sched_getaffinity(0))[: options.ranks]
         self.arrivals = np.frombuffer(multiprocessing.RawArray("q", options.ranks), np.int64)
         self.scratch = np.linspace(0, 1, 4096)
-        self.meetings = round(options.period * 1e3 / options.meet_ms)
         self.sines = 10_000
         began = time.thread_time()
         self.compute()
@@ -108,7 +107,7 @@ def produce(model: Model, rank: int, pipe: Connection) -> None:
     writer = sluice.connect(CLUSTER).writer(STREAM, rank)
     start, buffer = (0, rank * TILE[1], 0), None if options.blocking else 0.75 * model.rank_bytes
     while True:
-        steps, with_output = pipe.recv()
+        steps, meetings, with_output = pipe.recv()
         model.meet(rank)
         began, held, others_ran = now(), 0.0, time.process_time() - time.thread_time()
         for step in steps:
@@ -121,7 +120,7 @@ def produce(model: Model, rank: int, pipe: Connection) -> None:
             held += now()
             for field in fields.values():
                 stamp(field, -1)
-            for _ in range(model.meetings):
+            for _ in range(meetings):
                 model.compute()
                 model.meet(rank)
             held -= now()
@@ -170,10 +169,13 @@ def measure(options: argparse.Namespace) -> dict[str, object]:
     def turn(steps: range, with_output: bool) -> NDArray[np.float64]:
         """The wall time, the longest that a rank was held, and its other threads' mean CPU time."""
         analysis.tell(steps if with_output else ())
-        wall, held, background = np.transpose(ranks.ask((steps, with_output)))
+        wall, held, background = np.transpose(ranks.ask((steps, meetings, with_output)))
         return np.array([wall.max(), held.max(), background.mean(), max(analysis.hear())])
 
+    meetings = round(options.period * 1e3 / options.meet_ms)
     turn(range(1), True)
+    # Ranks compute more slowly together than one alone.
+    meetings = max(1, round(meetings * options.period / turn(range(1), False)[0]))
     ratios, shares = [], []
     for first in range(1, 1 + options.turns * options.steps, options.steps):
         steps = range(first, first + options.steps)

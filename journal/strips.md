@@ -43,6 +43,8 @@ A fragment of 256 KiB thus has four or five, or two for each half if its rows ha
 | The reader, for all of it | 40 to 52 | 92, 89 | 118, 90 | 1.9, 2.2 | 2.3, 2.0 |
 | The writer | 55 to 87 | 173, 159 | 158, 140 | | |
 
+On a quiet machine, one run with strips gave 1.13 for the column, 6.7 for the profile, 19 for the section and 9.1 for the level.
+
 **A level costs twice as much as before,** since it is in every strip of its fragment, and a section a fifth more. That was accepted: the level's loss is 6 ms, and the column's gain 50.
 
 Rows of 25 elements made the sum between rows slow, since each load straddled two fresh stores. It was 11% of the data threads' time. Such a row now stays in registers.

@@ -42,8 +42,8 @@ So what stands in the way is the number of messages, and 4,608 threads that wake
 
 | Change | What it can gain |
 |---|---|
-| A transfer that only awaits answers reads the board once 1/256 of the budget has come free, and not at each answer | A part of the board's 5.5 core-seconds |
+| A transfer that only awaits answers reads the board once 1/256 of the budget has come free, and not at each answer | The writers' share of the board fell from 4.6 core-seconds to 3.2, in one profile of each |
 | A link with nothing unanswered does not ask its socket what is undelivered | At most 0.2: there were eight such calls a put |
 | [A line is loaded whole before it is streamed](strips.md#one-large-get) | 8% of that loop, which is 4% of `bulk` |
 
-Each is too small for whole runs to show. Not built: shared memory between ranks and nodes of one host, which would win this benchmark and do nothing for a real site.
+Each is too small for whole runs to show: Tidewater then made 3.08 GB/s, with a median stall of 617 ms. Not built: shared memory between ranks and nodes of one host, which would win this benchmark and do nothing for a real site.
