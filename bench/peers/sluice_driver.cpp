@@ -25,7 +25,7 @@ sluice::Declaration DeclarationOf(const Shape& shape) {
       .consumers = {{kGroup, static_cast<sluice::Rank>(shape.consumers)}},
       .queue_limit = kQueueLimit};
   for (std::size_t at = 0; at < shape.slice; at += shape.chunk) {
-    declaration.arrays.push_back({.name = "v" + std::to_string(at),
+    declaration.arrays.push_back({.name = std::to_string(at),
                                   .dtype = sluice::DType::kUint64,
                                   .shape = {declaration.participants, shape.chunk}});
   }
