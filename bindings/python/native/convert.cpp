@@ -137,6 +137,9 @@ std::vector<std::uint64_t> ToNaturals(py::handle values, std::string_view what) 
 
 std::string ToText(py::handle value, std::string_view what) {
   if (!PyUnicode_Check(value.ptr())) RaiseWrongType(what, "a str", value);
+  Py_ssize_t size = 0;
+  if (const char* kept = PyUnicode_AsUTF8AndSize(value.ptr(), &size)) return {kept, kept + size};
+  PyErr_Clear();
   return Own<py::bytes>(PyUnicode_AsEncodedString(value.ptr(), "utf-8", "surrogateescape"));
 }
 

@@ -153,6 +153,23 @@ py::memoryview ViewOf(py::handle data, P& piece) {
   }
 }
 
+// Nearly every piece is a plain NumPy array, which has no mask and no names.
+template <class P>
+Claim ClaimOn(py::handle data, P& piece) {
+  if (std::string_view(Py_TYPE(data.ptr())->tp_name) == "numpy.ndarray") {
+    Claim claim(data);
+    const Py_buffer& buffer = claim.buffer();
+    if (!claim.empty() && !HoldsTexts(buffer) &&
+        (std::is_same_v<P, Source> || (buffer.readonly == 0 && !RepeatsElements(buffer)))) {
+      return claim;
+    }
+  }
+  Claim claim(ViewOf(data, piece));
+  if (claim.empty())
+    RaiseWrongType(fmt::format("the data for '{}'", piece.array), "an array", data);
+  return claim;
+}
+
 // An index list may take the place of one of the numbers.
 template <class P>
 void SetStart(py::handle start, P& piece) {
@@ -160,7 +177,8 @@ void SetStart(py::handle start, P& piece) {
     if (py::isinstance<IndexList>(start)) return SetStart(py::make_tuple(start), piece);
     RaiseWrongType("a start", "one int for each axis", start);
   }
-  for (const py::handle along : start) {
+  const auto numbers = Own<py::tuple>(OrSleep([&] { return PySequence_Tuple(start.ptr()); }));
+  for (const py::handle along : numbers) {
     const bool is_list = !PyLong_Check(along.ptr()) && py::isinstance<IndexList>(along);
     if (is_list && piece.list) {
       Raise({Code::kInvalidArgument,
@@ -187,8 +205,7 @@ void Append(py::handle triple, bool lasting, Borrowed<P>& borrowed) {
   const py::object data = lasting && PyObject_CheckBuffer(field(1).ptr()) == 0
                               ? Call(Import("sluice._tensors", "lasting"), py::make_tuple(field(1)))
                               : py::reinterpret_borrow<py::object>(field(1));
-  const py::memoryview& view = borrowed.views.emplace_back(ViewOf(data, piece));
-  const Py_buffer& buffer = *PyMemoryView_GET_BUFFER(view.ptr());
+  const Py_buffer& buffer = borrowed.claims.emplace_back(ClaimOn(data, piece)).buffer();
   const std::optional<DType> plain = PlainDType(buffer);
   piece.dtype = plain ? *plain : ToDType(AsNumPy(data).attr("dtype"), piece.array);
   piece.data = buffer.buf;
@@ -208,6 +225,13 @@ void Append(py::handle triple, bool lasting, Borrowed<P>& borrowed) {
 
 }  // namespace
 
+Claim::Claim(py::handle data) {
+  if (PyObject_GetBuffer(data.ptr(), &buffer_, PyBUF_RECORDS_RO) == 0) return;
+  buffer_.obj = nullptr;
+  if (PyErr_ExceptionMatches(PyExc_Exception) == 0) throw py::error_already_set();
+  PyErr_Clear();
+}
+
 template <class P>
 Borrowed<P> Borrow(py::handle pieces, bool lasting) {
   Borrowed<P> borrowed;
@@ -217,6 +241,7 @@ Borrowed<P> Borrow(py::handle pieces, bool lasting) {
            fmt::format("{} pieces in one call; the limit is {}", triples.size(), kMaxPieces)});
   }
   borrowed.pieces.reserve(triples.size());
+  borrowed.claims.reserve(triples.size());
   for (const py::handle triple : triples) Append(triple, lasting, borrowed);
   return borrowed;
 }

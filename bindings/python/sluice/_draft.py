@@ -8,7 +8,7 @@ from contextlib import suppress
 from . import _native
 from ._handle import Handle
 from ._lists import Start
-from ._model import DEFAULT_TIMEOUT, Sources, whole_bytes
+from ._model import DEFAULT_TIMEOUT, Sources, flatten, whole_bytes
 from .errors import InvalidArgumentError
 
 Gather = Callable[[Sources, Start | None, bool, float | None], Sequence["_native.Piece"]]
@@ -54,16 +54,18 @@ class Draft:
         `buffer` bytes. After a retryable error, repeat the call. Any other error ends the draft.
         """
         native = self._handle.get()
-        if self._plain and type(pieces) is list and start is None and buffer is None:
-            native.add(pieces, timeout, 0)
-            return
+        if self._plain and buffer is None:
+            if type(pieces) is list and start is None:
+                return native.add(pieces, timeout, 0)
+            if type(pieces) is dict:
+                return native.add(flatten(pieces, start), timeout, 0)
         try:
             sources = self._gather(pieces, start, False, timeout)
             room = 0 if buffer is None else whole_bytes(buffer)
         except BaseException:
             native.drop()
             raise
-        native.add(sources, timeout, room)
+        return native.add(sources, timeout, room)
 
     def seal(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Returns once all adds survive a node's loss. It raises if any add has failed."""

@@ -6,14 +6,19 @@ from typing import Generic, TypeVar
 from .errors import InvalidArgumentError
 
 _T = TypeVar("_T")
-_process = [os.getpid()]  # Asking the kernel in every call would cost more than some calls do.
+process = [os.getpid()]  # Asking the kernel in every call would cost more than some calls do.
 
 
 def _note_fork() -> None:
-    _process[0] = os.getpid()
+    process[0] = os.getpid()
 
 
 os.register_at_fork(after_in_child=_note_fork)
+
+
+def refusal(description: str, *, is_closed: bool) -> InvalidArgumentError:
+    why = "is closed" if is_closed else "belongs to the parent process: connect again after fork()"
+    return InvalidArgumentError(f"{description} {why}")
 
 
 class Handle(Generic[_T]):
@@ -24,7 +29,7 @@ class Handle(Generic[_T]):
     def __init__(self, native: _T, description: str) -> None:
         self.description = description
         self._native: _T | None = native
-        self._process = _process[0]
+        self._process = process[0]
 
     @property
     def is_open(self) -> bool:
@@ -32,12 +37,8 @@ class Handle(Generic[_T]):
 
     def get(self) -> _T:
         native = self._native
-        if native is None:
-            raise InvalidArgumentError(f"{self.description} is closed")
-        if _process[0] != self._process:
-            raise InvalidArgumentError(
-                f"{self.description} belongs to the parent process: connect again after fork()"
-            )
+        if native is None or process[0] != self._process:
+            raise refusal(self.description, is_closed=native is None)
         return native
 
     def drop(self) -> None:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from . import _native
 from ._coordinates import Coordinates, coordinates_of
 from ._draft import Draft
-from ._handle import Handle
+from ._handle import Handle, process, refusal
 from ._lists import Start
 from ._model import (
     DEFAULT_TIMEOUT,
@@ -36,17 +36,21 @@ class _Unset(enum.Enum):
 class PendingPut:
     """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
 
+    # A step may have hundreds of these, so each is one object, with no Handle of its own.
+    __slots__ = ("__weakref__", "_native", "_process", "_reported")
+
     def __init__(self, native: _native.PendingPut) -> None:
-        self._handle = Handle(native, "the put's writer")
+        self._native: _native.PendingPut | None = native
+        self._process = process[0]
         self._reported = False  # Its own error has been raised. An interrupt is not that.
 
     def done(self) -> bool:
         """Whether `wait` would return or raise at once."""
-        return self._handle.get().done()
+        return self._get().done()
 
     def wait(self) -> None:
         """Returns when the put is saved, or raises. Either way the arrays are free again."""
-        native = self._handle.get()
+        native = self._get()
         try:
             native.wait()  # Without `_report`, since a step may have hundreds of these.
         except SluiceError:
@@ -58,18 +62,27 @@ class PendingPut:
 
         That is as soon as they are all in the put's `buffer`, or else when the put ends.
         """
-        self._report(self._handle.get().wait_copied)
+        self._report(self._get().wait_copied)
 
     def retry(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """As `wait`, but a put that has failed is made again from its `buffer`."""
         if timeout is not None:
             _native.check_timeout(timeout)  # Its error must not pass for the put's.
-        self._report(lambda: self._handle.get().retry(timeout))
+        self._report(lambda: self._get().retry(timeout))
+
+    def _get(self) -> _native.PendingPut:
+        native = self._native
+        if native is None or process[0] != self._process:
+            raise refusal("the put's writer", is_closed=native is None)
+        return native
+
+    def _cancel(self) -> None:
+        self._native = None
 
     def _has_failed(self) -> bool:
         try:
-            if self._handle.is_open and self.done():
-                self._handle.get().wait()
+            if self._native is not None and self.done():
+                self._get().wait()
         except SluiceError:
             return True
         return False
@@ -112,7 +125,7 @@ class Writer:
             # A failed put's buffer may have the only copy of its values, and needs the writer.
             if not self._handle.is_open or not any(put._has_failed() for put in self._buffered):
                 for put in list(self._pending):
-                    put._handle.drop()  # Cancels it.
+                    put._cancel()
                 if raised is not None:
                     for draft in list(self._drafts):
                         draft._handle.drop()  # It would keep the writer alive.
@@ -135,9 +148,9 @@ class Writer:
         step follow. After an error the put may still take effect, whole; repeating it is safe.
         """
         self._collect(block=False)
-        declared = _optional(declaration)
-        sources = self._sources(step, pieces, declaration, start, seal, timeout)
-        edition = 0 if declaration is None else declaration._edition
+        declared, edition, sources = self._arguments(
+            step, pieces, declaration, start, seal, timeout
+        )
         self._handle.get().put(step, declared, edition, sources, seal, timeout)
 
     def start_put(
@@ -159,9 +172,9 @@ class Writer:
         CancelledError, whose cause is this put's error.
         """
         self._collect(block=False)
-        declared = _optional(declaration)
-        sources = self._sources(step, pieces, declaration, start, seal, timeout)
-        edition = 0 if declaration is None else declaration._edition
+        declared, edition, sources = self._arguments(
+            step, pieces, declaration, start, seal, timeout
+        )
         room = 0 if buffer is None else whole_bytes(buffer)
         native = self._handle.get().start_put(step, declared, edition, sources, seal, timeout, room)
         put = PendingPut(native)
@@ -204,6 +217,21 @@ class Writer:
         left = self._await_puts(timeout)
         self._handle.get().detach(left)
         self._handle.drop()
+
+    def _arguments(
+        self,
+        step: int,
+        pieces: Sources,
+        declaration: Declaration | None,
+        start: Start | None,
+        seal: bool,
+        timeout: float | None,
+    ) -> tuple[_native.Declaration | None, int, Sequence[_native.Piece]]:
+        if type(declaration) is Declaration and declaration.participants > 1:
+            return declaration._compiled, declaration._edition, flatten(pieces, start)
+        declared = _optional(declaration)
+        edition = 0 if declaration is None else declaration._edition
+        return declared, edition, self._sources(step, pieces, declaration, start, seal, timeout)
 
     def _sources(
         self,
@@ -253,14 +281,14 @@ class Writer:
     def _collect(self, *, block: bool) -> None:
         """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
         try:
-            if not block and not self._pending[0]._handle.get().done():
+            if not block and not self._pending[0]._get().done():
                 return
         except IndexError:
             return
         with self._collecting:
             while self._pending and (block or self._pending[0].done()):
                 put = self._pending[0]
-                put._handle.get()  # A closed or inherited writer is the present call's mistake.
+                put._get()  # A closed or inherited writer is the present call's mistake.
                 try:
                     if not put._reported:
                         put.wait()

@@ -200,7 +200,7 @@ def test_started_puts_that_leave_as_one_end_one_by_one(
         assert list(map(code_of, puts)) == [errors.BackpressureError] * 6
     else:
         writer._pending.remove(puts[2])
-        puts.pop(2)._handle.drop()  # As the end of a `with` block cancels it.
+        puts.pop(2)._cancel()  # As the end of a `with` block cancels it.
     make_room(client, stream)
     assert code_of(seal) is errors.CancelledError
     if end == "cancelled":
