@@ -65,12 +65,16 @@ def produce(options: argparse.Namespace, rank: int, barrier: Any, costs: Any) ->
     layout = sluice.Declaration(
         arrays, participants=options.ranks, consumers={"c": 1}, fill_timeout=300
     )
-    own = slice(rank * options.cells, (rank + 1) * options.cells)
+    own: Any = slice(rank * options.cells, (rank + 1) * options.cells)
+    start: Any = (own.start,)
+    if options.listed:
+        own = np.random.default_rng(0).permutation(options.ranks * options.cells)[own]
+        start = sluice.IndexList(own)
     client = sluice.connect()
     writers = {way: client.writer(way, rank, run="model") for way in options.ways}
     for step in range(options.steps):
         pieces = [
-            sluice.Piece(name, values(options, step, variable)[own].copy(), (own.start,))
+            sluice.Piece(name, values(options, step, variable)[own].copy(), start)
             for variable, name in enumerate(names)
         ]
         for way, writer in writers.items():
@@ -143,6 +147,7 @@ def main() -> None:
     for name, default in sizes.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=list(WAYS))
+    parser.add_argument("--listed", action="store_true", help="scatter the cells, as a mesh does")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         os.environ["SLUICE_CLUSTER"] = folder

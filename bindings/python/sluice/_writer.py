@@ -42,7 +42,7 @@ class PendingPut:
     def __init__(self, native: _native.PendingPut) -> None:
         self._native: _native.PendingPut | None = native
         self._process = process[0]
-        self._reported = False  # Its own error has been raised. An interrupt is not that.
+        self._reported = False  # Its own end has been returned or raised. An interrupt is not that.
 
     def done(self) -> bool:
         """Whether `wait` would return or raise at once."""
@@ -56,6 +56,7 @@ class PendingPut:
         except SluiceError:
             self._reported = True
             raise
+        self._reported = True
 
     def wait_copied(self) -> None:
         """Returns or raises once the arrays are free. Only `wait` says that the put is saved.
@@ -286,8 +287,7 @@ class Writer:
         except IndexError:
             return
         with self._collecting:
-            while self._pending and (block or self._pending[0].done()):
-                put = self._pending[0]
+            while self._pending and ((put := self._pending[0])._reported or block or put.done()):
                 put._get()  # A closed or inherited writer is the present call's mistake.
                 try:
                     if not put._reported:
