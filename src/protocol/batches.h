@@ -27,6 +27,9 @@ struct Member {
   // For a series: the low half of `contents` for each put but the first, in 8 bytes each.
   Bytes series{};
   FixedCounts fixed_counts{};
+  // For a series of puts against one index list, which share one table: the layout that each has
+  // alone. Its own is then only a listing, which does not show them.
+  std::vector<Digest> listed{};
 
   [[nodiscard]] std::uint32_t puts() const { return 1 + series.size() / sizeof contents.low; }
   // Makes it a series with one more put. Its layout is the caller's to change.

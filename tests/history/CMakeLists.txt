@@ -26,6 +26,8 @@ add_test(NAME history.producers
 add_test(NAME history.subscribers
          COMMAND ${local} --seconds 12 --faults losses --streams followed pooled)
 add_test(NAME history.coupled COMMAND ${local} --seconds 12 --faults losses --streams coupled)
+add_test(NAME history.piecewise
+         COMMAND ${local} --seconds 12 --faults losses --streams piecewise piecewise-listed)
 add_test(NAME history.upkeep
          COMMAND ${local} --disasters upkeep --disaster-seconds 40 --seconds 1 --faults losses --streams tiny)
 if(NOT SLUICE_SANITIZER)

@@ -486,6 +486,7 @@ void Checker::CheckStep(const StepHistory& step, const core::StagedStep& staged)
   report_.Require(std::ranges::count(used, false) == 0, "{} keeps stripes that hold no put", name);
   if (!contents.batches.sharers.empty()) report_.Count("reached: puts share their stripes", name);
   if (!contents.batches.series.empty()) report_.Count("reached: puts form a series", name);
+  if (!contents.batches.listed.empty()) report_.Count("reached: puts share a table", name);
   for (Rank rank = 0; rank < recorded.size(); ++rank) {
     const auto [attempted, acknowledged, repeat_was_refused] = step.producers[rank];
     // A new run's seal counts only once that run has repeated the last one's puts.

@@ -249,6 +249,7 @@ io::Coroutine<bool> Producer::TryDraft(WriterPtr writer, Step step, std::uint32_
   bool saved = false;
   if (rng().Percent(90)) {
     const bool seals = put + 1 == stream().puts_per_rank;
+    if (!seals) draft->EndSpell();
     const Status ended = co_await run({}, seals);
     saved = ended && (all_added || seals);
   }

@@ -210,6 +210,68 @@ def test_started_puts_that_leave_as_one_end_one_by_one(
     check(client, stream, arrays, 1)
 
 
+@pytest.mark.usefixtures("one_run")
+@pytest.mark.parametrize("seed", range(6))
+def test_adds_against_lists_share_them_and_repeat_in_any_company(
+    client: sluice.Client, stream: str, seed: int
+) -> None:
+    draw = np.random.default_rng(seed)
+    cells = [60, 20_000][seed % 2]
+    arrays = {
+        f"v{n}": draw.random((1 + n % 3, cells)).astype(draw.choice(["f4", "f8"]))
+        for n in range(24)
+    }
+    layout = declaration_of(arrays, participants=2)
+    halves = [draw.permutation(cells).reshape(2, -1) for _ in range(2)]  # As cells and edges are.
+    lists = [[sluice.IndexList(own) for own in both] for both in halves]
+
+    def adds(rank: int) -> list[sluice.Piece]:
+        return [
+            sluice.Piece(name, row[None, halves[n % 2][rank]], (level, lists[n % 2][rank]))
+            for n, (name, values) in enumerate(arrays.items())
+            for level, row in enumerate(values)
+        ]
+
+    def write(step: int, rank: int, pieces: list[sluice.Piece], way: int, seals: bool) -> None:
+        writer = client.writer(stream, rank)
+        if way == 0:
+            with writer.begin(step, layout) as draft:
+                for piece in pieces:
+                    draft.add([piece])
+            return
+        for put in [writer.start_put(step, [piece], layout, seal=False) for piece in pieces]:
+            put.wait()
+        writer.put(step, [], layout, seal=seals)
+
+    def shuffled(rank: int) -> list[sluice.Piece]:
+        pieces = adds(rank)
+        return [pieces[at] for at in draw.permutation(len(pieces))]
+
+    write(0, 0, adds(0), 0, True)
+    write(0, 1, shuffled(1)[:9], 1, False)
+    for rank, way in (0, 1), (0, 0), (1, 0), (1, 1), (0, 0):
+        write(0, rank, shuffled(rank), way, True)
+    name, values, start = adds(0)[5]
+    for way in 0, 1:
+        with pytest.raises(errors.ConflictError, match="other bytes"):
+            write(
+                0, 0, [*adds(0)[:5], sluice.Piece(name, np.asarray(values) + 1, start)], way, True
+            )
+    for rank in 0, 1:
+        write(1, rank, adds(rank), 0, True)
+    stored = {
+        buffer.step: buffer.memory_bytes
+        for buffer in client.status().buffers
+        if buffer.stream == stream
+    }
+    assert stored[1] < stored[0]
+    check(client, stream, arrays, 0)
+    check(client, stream, arrays, 1)
+    write(2, 0, adds(0), 0, True)
+    with pytest.raises(errors.OverlapError):
+        write(2, 1, [*adds(1)[2:], *adds(0)[:2]], 0, True)
+
+
 def test_small_adds_wait_only_once_the_buffer_is_full(client: sluice.Client, stream: str) -> None:
     arrays = fields(100, 25_000)
     writer, layout = held_up(client, stream, arrays)

@@ -30,6 +30,30 @@ void AddArrays(std::span<const Numbered<Source>> group, std::span<const ArraySpe
   }
 }
 
+// The arrays that it describes are the parts from `first_part` on.
+Status AddTable(TableHead head, const std::vector<Part>& lists, std::vector<Digest> names,
+                std::size_t first_part, PutContents& contents) {
+  head.lists = lists.size();
+  contents.head = std::make_shared<const Bytes>(Encode(head));
+  contents.parts.push_back(PartOf(*contents.head));
+  contents.parts.insert(contents.parts.end(), lists.begin(), lists.end());
+  contents.table_parts = 1 + lists.size();
+
+  names.push_back(DigestOf(*contents.head));
+  core::Listing listing{.name = DigestOf(Encode(names))};
+  const std::span<const Part> parts = contents.parts;
+  for (const Part& part : parts.subspan(first_part)) listing.bytes += part.pattern.bytes();
+  for (const Part& part : parts.last(contents.table_parts)) {
+    listing.table_bytes += part.pattern.bytes();
+  }
+  if (listing.table_bytes > kMaxTableBytes) {
+    return Fail(Code::kTooLarge, "the index lists of one put take {}; the limit is {}",
+                FormatSize(listing.table_bytes), FormatSize(kMaxTableBytes));
+  }
+  core::Append(contents.layout, listing);
+  return {};
+}
+
 Status AddListed(const Schema& schema, Rank participant, std::span<const Numbered<Source>> pieces,
                  PutContents& contents) {
   const std::vector<ArraySpec>& arrays = schema.declaration().arrays;
@@ -54,25 +78,7 @@ Status AddListed(const Schema& schema, Rank participant, std::span<const Numbere
     head.entries.back().box.count[first.axis] = list.indices.size();
     AddArrays(group, arrays, contents.parts);
   }
-  head.lists = lists.size();
-  contents.head = std::make_shared<const Bytes>(Encode(head));
-  contents.parts.push_back(PartOf(*contents.head));
-  contents.parts.insert(contents.parts.end(), lists.begin(), lists.end());
-  contents.table_parts = 1 + lists.size();
-
-  names.push_back(DigestOf(*contents.head));
-  core::Listing listing{.name = DigestOf(Encode(names))};
-  const std::span<const Part> parts = contents.parts;
-  for (const Part& part : parts.subspan(first_part)) listing.bytes += part.pattern.bytes();
-  for (const Part& part : parts.last(contents.table_parts)) {
-    listing.table_bytes += part.pattern.bytes();
-  }
-  if (listing.table_bytes > kMaxTableBytes) {
-    return Fail(Code::kTooLarge, "the index lists of one put take {}; the limit is {}",
-                FormatSize(listing.table_bytes), FormatSize(kMaxTableBytes));
-  }
-  core::Append(contents.layout, listing);
-  return {};
+  return AddTable(std::move(head), lists, std::move(names), first_part, contents);
 }
 
 }  // namespace
@@ -112,6 +118,40 @@ Result<PutContents> ContentsOf(const Schema& schema, Rank participant,
   }
   if (listed.empty()) return contents;
   return AddListed(schema, participant, listed, contents).map([&] { return std::move(contents); });
+}
+
+Result<PutContents> JoinListed(const Schema& schema, const Digest& list,
+                               std::span<const PutContents* const> puts) {
+  const std::vector<ArraySpec>& arrays = schema.declaration().arrays;
+  const auto may_follow = [&](const TableEntry& first, const TableEntry& next) {
+    const ArraySpec& one = arrays[first.arrays[0]];
+    const ArraySpec& other = arrays[next.arrays[0]];
+    return first.box == next.box && first.axis == next.axis && first.axes == next.axes &&
+           one.shape == other.shape && SizeOf(one.dtype) == SizeOf(other.dtype);
+  };
+  PutContents joined;
+  TableHead head;
+  std::vector<std::vector<std::int64_t>> numbers;  // For each entry.
+  for (const PutContents* put : puts) {
+    TableHead own = Decode<TableHead>(*put->head).value();
+    TableEntry& entry = own.entries.front();
+    const std::int64_t array = entry.arrays[0];
+    if (head.entries.empty() || !may_follow(head.entries.back(), entry)) {
+      head.entries.push_back(std::move(entry));
+      numbers.emplace_back();
+    }
+    numbers.back().push_back(array);
+    head.participant = own.participant;
+    joined.parts.push_back(put->parts.front());
+  }
+  for (std::size_t at = 0; at < numbers.size(); ++at)
+    head.entries[at].arrays = geometry::Picks(std::move(numbers[at]));
+  // The empty name tells it from one put of the same arrays.
+  return AddTable(std::move(head), {puts.front()->parts.back()}, {list, Digest{}}, 0, joined)
+      .map([&] {
+        joined.packed = core::Pack(joined.layout);
+        return std::move(joined);
+      });
 }
 
 }  // namespace sluice::client

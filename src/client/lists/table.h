@@ -33,4 +33,9 @@ struct PutContents {
 [[nodiscard]] Result<PutContents> ContentsOf(const Schema& schema, Rank participant,
                                              const std::vector<Source>& pieces);
 
+// Puts of one piece each against the list of that name, of ascending arrays, with one table for
+// all. It points where they do.
+[[nodiscard]] Result<PutContents> JoinListed(const Schema& schema, const Digest& list,
+                                             std::span<const PutContents* const> puts);
+
 }  // namespace sluice::client

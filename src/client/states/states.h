@@ -212,6 +212,14 @@ using WriterPtr = std::shared_ptr<WriterState>;
 using ReaderPtr = std::shared_ptr<ReaderState>;
 using StepPtr = std::shared_ptr<StepState>;
 
+// A draft's add of one piece against an index list. It shares a table with the others of its spell
+// and list. Spells depend only on the program's calls, so its steps are all cut alike.
+struct Joinable {
+  std::uint64_t spell = 0;
+  Digest list;
+  std::uint32_t array = 0;
+};
+
 struct PutCall {
   Step step = 0;
   std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
@@ -241,6 +249,7 @@ struct PutCall {
   std::shared_ptr<const void> memory{};    // Of its bytes, if they are a copy.
   // For a put that was in a bundle: its place in the writer's queue. It has its serial already.
   std::optional<std::list<Queued>::iterator> ahead_of{};
+  std::optional<Joinable> joinable{};
 
   // For a commit, or whatever will become one.
   void TellOfFixed(auto& commit) const {

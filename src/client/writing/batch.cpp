@@ -1,6 +1,8 @@
 #include "client/writing/batch.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "client/writing/bundle.h"
 #include "client/writing/contents.h"
@@ -33,6 +35,27 @@ void SortByArray(std::span<PutCall*> calls) {
   }
 }
 
+// Takes out those that can share a table. Each array's first put of a spell goes with the other
+// arrays' first, and so on.
+std::vector<std::vector<PutCall*>> TakeJoinable(std::vector<PutCall*>& calls) {
+  using Key = std::tuple<std::uint64_t, Digest, std::uint32_t>;
+  std::map<Key, std::uint32_t> rounds;
+  std::map<Key, std::vector<PutCall*>> by_round;
+  for (PutCall* const call : calls) {
+    if (!call->joinable) continue;
+    const auto& [spell, list, array] = *call->joinable;
+    by_round[{spell, list, rounds[{spell, list, array}]++}].push_back(call);
+  }
+  std::vector<std::vector<PutCall*>> groups;
+  for (std::vector<PutCall*>& group : std::views::values(by_round)) {
+    std::ranges::sort(group, {}, [](const PutCall* call) { return call->joinable->array; });
+    if (group.size() == 1) group[0]->joinable.reset();
+    if (group.size() > 1) groups.push_back(std::move(group));
+  }
+  std::erase_if(calls, [](const PutCall* call) { return call->joinable.has_value(); });
+  return groups;
+}
+
 PutCall* FindCall(std::span<PutCall* const> line, std::uint64_t serial) {
   const auto found = std::ranges::lower_bound(line, serial, {}, &PutCall::serial);
   return found != line.end() && (*found)->serial == serial ? *found : nullptr;
@@ -52,6 +75,8 @@ Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Auth
   bytes_.resize(total);
   seats_.reserve(calls.size());
   std::uint64_t start = 0;
+  for (const std::vector<PutCall*>& group : TakeJoinable(sorted))
+    start = AddJoined(group, {.participant = participant, .author = author}, start);
   for (PutCall* const call : sorted) {
     if (call->bundle) {
       start = AddBundle(*call, {.participant = participant, .author = author}, start);
@@ -80,6 +105,34 @@ Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Auth
       start = AddPart(part.pattern.bytes(), part.grid, start);
   }
   bytes_.resize(start);
+}
+
+std::uint64_t Batch::AddJoined(std::span<PutCall* const> calls, core::Member member,
+                               std::uint64_t start) {
+  std::vector<const PutContents*> puts;
+  std::vector<std::uint64_t> serials;
+  for (const PutCall* call : calls) {
+    const PutContents& own = *call->contents;
+    // A draft's copy of an add is one run.
+    const ByteView bytes(own.parts.front().base, core::BytesOf(own.layout));
+    const Digest contents = transfer::Fragment(bytes).DigestAt(0);
+    puts.empty() ? void(member.contents = contents) : member.Extend(contents);
+    member.listed.push_back(own.packed.digest);
+    puts.push_back(&own);
+    serials.push_back(call->serial);
+  }
+  // Its table is smaller than theirs together.
+  PutContents joined = JoinListed(*calls[0]->schema, calls[0]->joinable.value().list, puts).value();
+  Check(start + core::BytesOf(joined.layout) <= bytes_.size() &&
+            CopyBytes(joined, ByteSpan(bytes_).subspan(start)).has_value(),
+        "copies have no flaws");
+  member.start = start;
+  member.layout = std::move(joined.packed);
+  seats_.push_back({serials[0], std::move(member), static_cast<std::uint32_t>(calls.size()),
+                    std::move(serials)});
+  for (const transfer::PutJob::Part& part : joined.parts)
+    start = AddPart(part.pattern.bytes(), part.grid, start);
+  return start;
 }
 
 std::uint64_t Batch::AddBundle(const PutCall& call, const core::Member& blank,
@@ -137,7 +190,10 @@ std::vector<core::Member> Batch::TakeMembers(std::span<PutCall* const> line, boo
 std::vector<PutCall*> Batch::CallsOfPuts(std::span<PutCall* const> line) const {
   std::vector<PutCall*> calls;
   calls.reserve(puts());
-  for (const Seat& seat : seats_) calls.insert(calls.end(), seat.puts, FindCall(line, seat.call));
+  for (const Seat& seat : seats_) {
+    if (seat.joined.empty()) calls.insert(calls.end(), seat.puts, FindCall(line, seat.call));
+    for (const std::uint64_t serial : seat.joined) calls.push_back(FindCall(line, serial));
+  }
   return calls;
 }
 

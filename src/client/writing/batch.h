@@ -36,9 +36,12 @@ class Batch {
     std::uint64_t call = 0;  // Its serial.
     core::Member member;
     std::uint32_t puts = 1;
+    std::vector<std::uint64_t> joined{};  // Or else it has a call for each put.
   };
 
-  // Both return where its bytes end.
+  // These return where their bytes end.
+  std::uint64_t AddJoined(std::span<PutCall* const> calls, core::Member member,
+                          std::uint64_t start);
   std::uint64_t AddBundle(const PutCall& call, const core::Member& blank, std::uint64_t start);
   std::uint64_t AddPart(std::uint64_t bytes, packing::Grid grid, std::uint64_t start);
 

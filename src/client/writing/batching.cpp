@@ -84,7 +84,9 @@ void NoteOutcomes(std::span<PutCall* const> calls, std::span<const core::Unaccep
     PutCall* const call = calls[index];
     if (call == nullptr || answers[index] == nullptr) continue;
     call->saved = false;
-    call->alone = call->bundle || were_refused || answers[index]->error;
+    // One that shared a table may yet be accepted with its own.
+    const bool was_joined = std::exchange(call->joinable, std::nullopt).has_value();
+    call->alone = !was_joined && (call->bundle || were_refused || answers[index]->error);
   }
 }
 
@@ -140,7 +142,8 @@ Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& tur
     const std::vector<PutCall*> calls = batch.CallsOfPuts(line);
     std::size_t index = 0;
     for (const core::Member& member : members) {
-      if (!calls[index]->bundle) NoteOffered(writer, *calls[index], member);
+      if (!calls[index]->bundle && member.listed.empty())
+        NoteOffered(writer, *calls[index], member);
       index += member.puts();
     }
     seals = !members.empty() && members.back().seal;

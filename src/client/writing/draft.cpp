@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/pieces/sorted_list.h"
 #include "client/writing/batch.h"
 #include "client/writing/contents.h"
 #include "client/writing/put_buffer.h"
@@ -47,26 +48,32 @@ Result<DraftState::Next> DraftState::Hold(std::span<const Source> pieces) {
   active_ = true;
   Result<Next> next = TryToHold(pieces);
   if (!next) end_ = next.error();
-  if (next && *next == Next::kPut) announced_ = true;
+  if (next == Next::kPut || next == Next::kSend) BeginSpell();
+  if (next == Next::kPut) {
+    announced_ = true;
+    bytes_since_put_ = 0;
+  }
   return next;
 }
 
 Result<DraftState::Next> DraftState::TryToHold(std::span<const Source> pieces) {
   if (pieces.empty()) return Next::kNothing;
+  // How much has been saved meanwhile depends on timing, which must not decide where a spell ends.
+  const std::uint64_t taken = std::max(held_bytes_, joins_ ? bytes_since_put_ : 0);
   // The writer keeps fixed arrays, on the loop.
   if (!schema_ || !AreSmall(pieces) || HasFixed(*schema_, pieces) ||
-      held_bytes_ + kMostSmallPutBytes + kBytesOfEachPart * pieces.size() > kBufferBytes) {
+      taken + kMostSmallPutBytes + kBytesOfEachPart * pieces.size() > kBufferBytes) {
     return Next::kPut;
   }
   if (!TryToBundle(pieces)) {
     Result<std::optional<Held>> held = CopyOf(pieces);
     if (!held) return Fail(std::move(held.error()));
     if (!*held) return Next::kPut;
+    joins_ = joins_ || (*held)->call.joinable;
     Append(**std::move(held));
   }
   const bool is_first = !std::exchange(announced_, true);
   if (unsent_bytes_ < kBufferBytes / 2) return is_first ? Next::kAnnounce : Next::kNothing;
-  unsent_bytes_ = 0;
   return Next::kSend;
 }
 
@@ -74,9 +81,7 @@ bool DraftState::TryToBundle(std::span<const Source> pieces) {
   if (open_) {
     const std::uint64_t before = open_->bytes();
     if (!open_->Take(pieces)) return false;
-    const std::uint64_t cost = open_->bytes() - before + kBytesOfEachPart;
-    held_bytes_ += cost;
-    unsent_bytes_ += cost;
+    Count(open_->bytes() - before + kBytesOfEachPart);
     return true;
   }
   std::shared_ptr<Bundle> bundle = Bundle::Of(schema_, pieces);
@@ -98,6 +103,10 @@ Result<std::optional<DraftState::Held>> DraftState::CopyOf(std::span<const Sourc
   if (Status sound = CopyBytes(*contents, *copy); !sound) return Fail(sound.error());
   PointAt(*copy, *contents);
   held.call.memory = copy;
+  if (pieces.size() == 1 && contents->head) {
+    held.call.joinable = {spell_, pieces[0].list.sorted().name,
+                          schema_->Find(pieces[0].array).value()};
+  }
   held.call.pieces = std::vector<Source>();
   held.call.contents = std::make_shared<const PutContents>(*std::move(contents));
   return held;
@@ -118,9 +127,24 @@ void DraftState::Unbundle() {
 
 void DraftState::Append(Held held) {
   held.call.serial = serial_++;
-  held_bytes_ += held.cost();
-  unsent_bytes_ += held.cost();
+  Count(held.cost());
   held_.push_back(std::move(held));
+}
+
+void DraftState::Count(std::uint64_t cost) {
+  held_bytes_ += cost;
+  unsent_bytes_ += cost;
+  bytes_since_put_ += cost;
+}
+
+void DraftState::EndSpell() {
+  const std::scoped_lock lock(mutex_);
+  BeginSpell();
+}
+
+void DraftState::BeginSpell() {
+  spell_ = serial_;
+  unsent_bytes_ = 0;
 }
 
 PutCall DraftState::CallOf(std::shared_ptr<DraftState> draft, std::vector<Source> pieces,
@@ -179,8 +203,9 @@ bool DraftState::TakeActivity() {
 
 void DraftState::NoteBegun(const PutCall& call) {
   const std::scoped_lock lock(mutex_);
-  unsent_bytes_ = 0;
-  if (call.seal) ++seals_running_;
+  if (!call.seal) return;
+  BeginSpell();
+  ++seals_running_;
 }
 
 void DraftState::NoteEnded(PutCall call, const std::optional<Status>& outcome) {
@@ -215,6 +240,7 @@ std::vector<PutCall*> DraftState::Unsaved(std::size_t most) {
   const std::scoped_lock lock(mutex_);
   std::vector<PutCall*> calls;
   for (auto held = held_.begin(); held != held_.end() && calls.size() < most; ++held) {
+    if (held->call.joinable && held->call.serial >= spell_) break;
     if (!held->call.saved) calls.push_back(&held->call);
     if (held->call.bundle == open_) open_ = nullptr;
   }

@@ -31,7 +31,10 @@ class DraftState {
   [[nodiscard]] Step step() const { return step_; }
   // Takes a copy of an add, if it may.
   [[nodiscard]] Result<Next> Hold(std::span<const Source> pieces);
-  // For Writing::PutToDraft. With no pieces and no seal, it only saves what is held.
+  // `Hold` does this whenever it asks for a call that saves, and so does a seal.
+  void EndSpell();
+  // For Writing::PutToDraft. With no pieces and no seal, it only saves what is held,
+  // but for the joinable adds of a spell that has not ended.
   [[nodiscard]] static PutCall CallOf(std::shared_ptr<DraftState> draft, std::vector<Source> pieces,
                                       bool seal);
 
@@ -85,6 +88,8 @@ class DraftState {
   [[nodiscard]] Result<std::optional<Held>> CopyOf(std::span<const Source> pieces) const;
   [[nodiscard]] bool TryToBundle(std::span<const Source> pieces);
   void Append(Held held);
+  void Count(std::uint64_t cost);
+  void BeginSpell();
   // These three need the lock.
   [[nodiscard]] Status CheckTakesMore() const;
   [[nodiscard]] bool has_ended() const { return end_ || dropped_; }
@@ -98,7 +103,11 @@ class DraftState {
   std::shared_ptr<Bundle> open_;  // It is held, and the loop has not seen it yet.
   std::uint64_t serial_ = 0;
   std::uint64_t held_bytes_ = 0;
-  std::uint64_t unsent_bytes_ = 0;  // Of those, since a call last began to save them.
+  std::uint64_t unsent_bytes_ = 0;  // Of those, in this spell.
+  std::uint64_t spell_ =
+      0;  // Its first serial. The loop sees no joinable add before its spell ends.
+  std::uint64_t bytes_since_put_ = 0;
+  bool joins_ = false;
   std::optional<Error> end_;
   std::size_t seals_running_ = 0;
   bool dropped_ = false;

@@ -11,6 +11,14 @@ std::uint64_t SeriesContents(ByteView series, std::uint32_t member) {
   return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(digest));
 }
 
+Bytes LowHalves(std::span<const Digest> layouts) {
+  Bytes halves(layouts.size() * sizeof(std::uint64_t));
+  auto* to = reinterpret_cast<unsigned char*>(halves.data());
+  for (const Digest& layout : layouts)
+    boost::endian::store_little_u64(std::exchange(to, to + sizeof layout.low), layout.low);
+  return halves;
+}
+
 Batches::Stored Batches::StoredAt(std::uint32_t put) const {
   const auto after = std::ranges::upper_bound(sharers, put, {}, &Stored::put);
   if (after == sharers.begin()) return {put, put};

@@ -6,9 +6,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <span>
 #include <vector>
 
 #include "base/basics.h"
+#include "base/checksum.h"
+#include "sluice/model.h"
 
 namespace sluice::core {
 
@@ -30,6 +34,9 @@ struct Batches {
   // Both are in the order of the puts. The first leaves out those that begin a new placement.
   std::vector<Stored> sharers;
   std::vector<Series> series;
+  // Of each series against an index list, by its rank and place: the low half of the layout that
+  // each of its puts has alone, in 8 bytes each.
+  std::map<std::pair<Rank, std::uint32_t>, Bytes> listed;
 
   [[nodiscard]] bool empty() const { return sharers.empty() && series.empty(); }
   [[nodiscard]] Stored StoredAt(std::uint32_t put) const;
@@ -42,11 +49,15 @@ struct Batches {
 // The digest of a series' put, for a `member` from 1.
 [[nodiscard]] std::uint64_t SeriesContents(ByteView series, std::uint32_t member);
 
+// As Batches keeps them.
+[[nodiscard]] Bytes LowHalves(std::span<const Digest> layouts);
+
 // A put's part in a batch.
 struct BatchedPart {
   std::uint64_t start = 0;
-  ByteView series{};     // As in a Member.
-  bool follows = false;  // An earlier put of the batch has recorded the placement.
+  ByteView series{};                 // As in a Member.
+  bool follows = false;              // An earlier put of the batch has recorded the placement.
+  std::span<const Digest> listed{};  // As in a Member.
 
   [[nodiscard]] bool shares() const { return follows || start > 0; }
   [[nodiscard]] std::uint32_t puts() const { return 1 + series.size() / sizeof(std::uint64_t); }

@@ -104,6 +104,10 @@ std::uint64_t SeriesCost(ByteView contents) {
   return contents.empty() ? 0 : Cost(50 + Block(contents.size()), 12 + contents.size());
 }
 
+std::uint64_t ListedCost(std::uint64_t bytes) {
+  return bytes == 0 ? 0 : Cost(80 + Block(bytes), 12 + bytes);
+}
+
 std::uint64_t TiledCost(std::uint64_t outline_bytes, const Tiling::Addition& addition,
                         std::uint64_t axes) {
   // A box's ranges, a seventh as much in bounds, its number, and whose it is.
@@ -167,7 +171,8 @@ std::uint64_t MetadataOf(const BoxList& list) {
 
 std::uint64_t MetadataOf(const State& state, const StagedStep& staged, const PackedPlacement& put,
                          const BatchedPart& part) {
-  const std::uint64_t batched = (part.shares() ? kSharer : 0) + SeriesCost(part.series);
+  const std::uint64_t batched = (part.shares() ? kSharer : 0) + SeriesCost(part.series) +
+                                ListedCost(part.listed.size() * sizeof(std::uint64_t));
   if (part.follows) return kPut + batched;
   return batched + PutCost(put.striping, put.nodes.size(), put.lengths.size()) +
          IndexMetadata(state, staged, put.striping);
@@ -328,6 +333,8 @@ std::uint64_t RememberedPutsMetadata(const StagedStep& staged) {
   std::uint64_t bytes = staged.contents.puts.size() * kPut;
   for (const Batches::Series& series : staged.contents.batches.series)
     bytes += SeriesCost(series.contents);
+  for (const Bytes& layouts : std::views::values(staged.contents.batches.listed))
+    bytes += ListedCost(layouts.size());
   return bytes;
 }
 

@@ -13,9 +13,10 @@ namespace sluice::core {
 namespace {
 
 // Whether the step has a put in its place. It is then a repeat or is refused, and adds nothing.
-bool IsTaken(const State& state, const StagedStep& staged,
+bool IsTaken(const State& state, const StagedStep& staged, Rank rank,
              const std::optional<Named<PackedLayout>>& layout) {
   if (!layout) return false;
+  if (FindInListed(staged, rank, layout->digest)) return true;
   if (const auto tile = staged.tiles().Find(layout->digest))
     return staged.PutAt(tile->slot).has_value();
   if (!layout->body) return false;
@@ -29,7 +30,8 @@ bool HasTakenPut(const StreamContext& context, const CommitBatch& batch) {
   const StagedStep* staged = context.state.FindLive(context.stream, batch.step);
   return staged != nullptr && !staged->complete() && !staged->contents.puts.empty() &&
          std::ranges::any_of(batch.members, [&](const Member& member) {
-           return IsTaken(context.state, *staged, member.layout);
+           return IsTaken(context.state, *staged, member.participant, member.layout) ||
+                  HasAnyListed(*staged, member.participant, member.listed);
          });
 }
 
@@ -55,19 +57,21 @@ class BatchJudge {
     commit_.spent_ms = member.spent_ms;
     commit_.fixed_sum = member.fixed_sum;
     commit_.fixed_counts = std::move(member.fixed_counts);
-    const BatchedPart part{member.start, member.series};
+    BatchedPart part{member.start, member.series};
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
     if (member.series.empty()) {
       if (const StagedStep* staged = Sifted()) {
-        const bool adds_bytes = commit_.layout && !IsTaken(context_.state, *staged, commit_.layout);
+        const bool adds_bytes = commit_.layout && !IsTaken(context_.state, *staged,
+                                                           commit_.participant, commit_.layout);
         const bool overtakes =
             (commit_.seal || !commit_.layout) && left_.contains(commit_.participant);
         if (adds_bytes || overtakes) return LeaveOut(1);
       }
       return Note(Try({part}), 1);
     }
+    part.listed = member.listed;
     const std::optional<Boxes> boxes = OpenSeries(part);
-    if (boxes) return TakeSeries(*boxes, part);
+    if (boxes) return boxes->listing ? TakeListed(*boxes, part) : TakeSeries(*boxes, part);
     const Error error{Code::kInvalidArgument,
                       NameOf(context_.name, commit_.step) + ": a series of puts is malformed"};
     Note({.accepted = false, .error = error}, part.puts());
@@ -129,8 +133,24 @@ class BatchJudge {
       return std::nullopt;
     }
     std::optional<Boxes> boxes = OpenLayout(context_.state, *std::exchange(layout->body, {}));
-    if (boxes && (boxes->listing || CountArrays(*boxes) != part.puts())) boxes.reset();
-    return boxes;
+    if (!boxes) return boxes;
+    const bool is_sound = boxes->listing
+                              ? boxes->cuttings.empty() && part.listed.size() == part.puts()
+                              : part.listed.empty() && CountArrays(*boxes) == part.puts();
+    return is_sound ? boxes : std::nullopt;
+  }
+
+  // Its puts share a table, so it cannot be halved. Unless it is all new, or repeats the same
+  // series, none of them is accepted, and they come again with a table each.
+  void TakeListed(const Boxes& boxes, const BatchedPart& part) {
+    const StagedStep* staged = context_.state.FindLive(context_.stream, commit_.step);
+    if (staged != nullptr && !staged->complete() &&
+        !IsTaken(context_.state, *staged, commit_.participant, commit_.layout)) {
+      if (HasAnyListed(*staged, commit_.participant, part.listed))
+        return Note({.accepted = false}, part.puts());
+      if (Sifted() != nullptr) return LeaveOut(part.puts());
+    }
+    Note(Try({part, &boxes}), part.puts());
   }
 
   // One whose puts may differ in their outcomes is halved, so those that agree stay together.

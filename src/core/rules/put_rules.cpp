@@ -253,6 +253,9 @@ Status AddPut(StreamContext& context, StagedStep& staged, Commit& commit, const 
     return Fail(Code::kInvalidArgument, "{}: the put does not match its arrays", staged.Name());
   };
   if (!cut.tile && !(cut.boxes && cut.boxes->Suit(staged.declaration()))) return mismatch();
+  // No overlap would show that a listing is taken, and no client gives a series and a put one name.
+  if (!cut.tile && cut.boxes->cuttings.empty() && staged.tiles().Find(commit.layout.value().digest))
+    return mismatch();
   const std::uint64_t bytes = cut.tile ? cut.tile->bytes : cut.boxes->bytes;
   const std::uint64_t table = cut.tile ? cut.tile->table_bytes : cut.boxes->table_bytes();
   const bool too_much = bytes - table > staged.expected_bytes - staged.contents.written_bytes;
@@ -299,6 +302,9 @@ std::optional<HeldPut> FindHeld(StreamContext& context, const StagedStep& staged
   if (!commit.layout) return std::nullopt;
   const Batches& batches = staged.contents.batches;
   const std::uint32_t puts = PartIn(batched).puts();
+  if (auto held = FindInListed(staged, commit.participant, commit.layout->digest);
+      held && puts == 1)
+    return held;
   cut.tile = staged.tiles().Find(commit.layout->digest);
   if (cut.tile) {
     const std::optional<std::uint32_t> put = staged.PutAt(cut.tile->slot);

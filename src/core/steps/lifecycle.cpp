@@ -191,6 +191,8 @@ void RecordPut(State& state, StagedStep& staged, const Put& put, std::uint64_t b
     PushBack(contents.batches.series,
              {place, contents.CountPuts(), Bytes(part.series.begin(), part.series.end())});
   }
+  if (!part.listed.empty())
+    contents.batches.listed[{put.participant, place}] = LowHalves(part.listed);
   PushBack(contents.puts, put);
   staged.IndexNextPut();
   contents.written_bytes += bytes;

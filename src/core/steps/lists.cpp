@@ -56,7 +56,8 @@ std::optional<Digest> UncheckedCut(const Stream& stream, const StagedStep& stage
 void NoteLists(State& state, StagedStep& staged, const Digest& layout, std::uint64_t table_bytes) {
   StagedStep::Lists& lists = staged.lists;
   const std::span<const Batches::Series> series = staged.contents.batches.series;
-  if (series.empty() || series.back().put + 1 < staged.contents.puts.size()) {
+  // A series with a table is named as it is stored, since readers keep their places in it.
+  if (table_bytes > 0 || series.empty() || series.back().put + 1 < staged.contents.puts.size()) {
     lists.layouts = CutWith(lists.layouts, layout);
   } else if (lists.table_bytes > 0) {
     lists.layouts = WithSeries(lists.layouts, staged, series.last(1));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "protocol/listing.h"
 
 namespace sluice::core {
@@ -50,6 +52,18 @@ void ForEachLayout(const Boxes& series, const auto& visit) {
   }
 }
 
+std::optional<HeldPut> FindListedIf(const StagedStep& staged, Rank rank, const auto& is_wanted) {
+  const auto& listed = staged.contents.batches.listed;
+  for (auto own = listed.lower_bound({rank, 0}); own != listed.end() && own->first.first == rank;
+       ++own) {
+    for (std::uint32_t member = 0; member < own->second.size() / sizeof(std::uint64_t); ++member) {
+      if (is_wanted(SeriesContents(own->second, member + 1)))
+        return HeldPut{own->first.second, member};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::uint64_t CountArrays(const Boxes& boxes) {
@@ -72,8 +86,24 @@ Digest SumOfPuts(const Boxes& series) {
   return sum;
 }
 
+std::optional<HeldPut> FindInListed(const StagedStep& staged, Rank rank, const Digest& layout) {
+  return FindListedIf(staged, rank, [&](std::uint64_t held) { return held == layout.low; });
+}
+
+bool HasAnyListed(const StagedStep& staged, Rank rank, std::span<const Digest> layouts) {
+  if (layouts.empty()) return false;
+  boost::unordered_flat_set<std::uint64_t> wanted(layouts.size());
+  for (const Digest& layout : layouts) {
+    const std::optional<Tiling::Tile> tile = staged.tiles().Find(layout);
+    if (tile && staged.PutAt(tile->slot)) return true;
+    wanted.insert(layout.low);
+  }
+  return FindListedIf(staged, rank, [&](std::uint64_t held) { return wanted.contains(held); })
+      .has_value();
+}
+
 bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout) {
-  bool found = false;
+  bool found = FindInListed(staged, rank, layout).has_value();
   for (const Batches::Series& series : staged.contents.batches.series) {
     const Put& first = staged.contents.puts[series.put];
     if (first.participant != rank) continue;
@@ -108,7 +138,7 @@ bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t fi
                                              : SeriesContents(series->contents, held.member);
   if (own != first || others.empty()) return own == first;
   const ByteView rest = ByteView(series->contents).subspan(held.member * sizeof own);
-  return std::ranges::equal(rest.first(others.size()), others);
+  return others.size() <= rest.size() && std::ranges::equal(rest.first(others.size()), others);
 }
 
 }  // namespace sluice::core

@@ -26,6 +26,13 @@ struct HeldPut {
 // The puts of one of the step's series that have these boxes, an array each.
 [[nodiscard]] std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes);
 
+// The put that has this layout when alone, in one of the rank's series against an index list.
+[[nodiscard]] std::optional<HeldPut> FindInListed(const StagedStep& staged, Rank rank,
+                                                  const Digest& layout);
+// Whether the step has any of those puts, in such a series or alone.
+[[nodiscard]] bool HasAnyListed(const StagedStep& staged, Rank rank,
+                                std::span<const Digest> layouts);
+
 // Whether the rank has a put of this layout in a series. It walks over all the step's series.
 [[nodiscard]] bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout);
 
