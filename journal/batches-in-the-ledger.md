@@ -93,7 +93,7 @@ were read again without a node and from an export. No answer was wrong. The hist
 
 ## What stays costly
 
-- Puts against index lists, of several arrays, or of one array level by level form no series. Each is counted at about 190 bytes a step, and has its own layout.
+- Puts of several arrays form no series, and nor do started ones against index lists. ([A draft's do](bundles.md).) Each is counted at about 190 bytes a step, and has its own layout.
 - The bytes of a put that was cancelled, or that found no room in the ledger, stay in its batch's stripes until the step is freed.
 - A batch takes the room of one put of its size, so drafts fit the price of a step. Small blocking puts are still mirrored one by one, and
   [can pass a quota](bugs/tiny_puts_pass_quota.md) unless `puts_per_rank` is declared.

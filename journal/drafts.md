@@ -53,7 +53,7 @@ Four threads then raced adds, started puts, seals and drops under the sanitizers
 | One thread's large add with a buffer and another's seal both succeeded, and the step lacked the add | The seal reached the loop between the add's check and its put, and the add returned once it was copied | The loop checks the add again |
 | In Python, readers were not told of a writer whose `with` block had raised, while a variable held one of its drafts | The draft kept the writer alive, with its lease | The block drops its drafts, as it does its started puts |
 | `drop` raised in a forked child | It checked the process, as calls do | It only lets go |
-| [A restart that adds its fixed arrays one by one](bugs/restart_adds_fixed_arrays_singly.md) gets `conflict` | | Open |
+| [A restart that adds its fixed arrays one by one](bugs/restart_adds_fixed_arrays_singly.md) gets `conflict` | The first writer had them in its seal | It tries that cut too |
 
 The simulator's smallest ledger, 64 KiB, refused some steps that are put array by array. That is the workload's fault, and no regression: each such put
 costs up to 2 KiB, and a step may take 36. On three nodes with a ledger of 6 MiB, a step of eight puts a rank was refused at this rank:

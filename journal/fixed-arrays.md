@@ -51,19 +51,44 @@ One sum for each array would name the array that differs, and let a stream gain 
 array to each rank's commit: 4.5 MB a step for 50 arrays on 10,000 ranks. So there is one sum. The writer names the array
 when it sees the difference itself. Otherwise the last seal is refused, which may be an innocent rank's.
 
-A model that reopens its file does not write its grid again. After a rewind that would pass for "other values", all
-missing. So a step with no values at all is refused if the stream had some. One that lacks only some is not noticed.
-
 The flag needed no new format of catalogs, since it stays with the bare declaration in the ledger. It did make
 `ArraySpec` eight bytes larger, which the test of the ledger's memory caught.
 
 A writer used to forget the pieces of any put that was refused for good. If the first step was aborted before one rank came
 to it, all later steps then had holes in that rank's part, and nothing said so. The end of a step no longer counts against them.
 
-Two refusals remain. A restarted rank that repeats a sealed step cannot give its grid in a put of its own, since the first
-had it in the seal. To hold all fixed pieces back for the seal would cure that, but an acknowledged put would then not be saved.
-And a started put without a declaration learns late which of its pieces are fixed, so a later one with a declaration can
-overtake it, and lacks them.
+## Holes after a rewind
+
+A model that reopens its file does not write its grid again. After a rewind that passes for "other values", all missing. The first rule refused only a
+step with no values at all, so [a step that lacked some](bugs/rewind_loses_some_fixed_arrays.md) was a wrong answer. Only the last of these was built.
+
+| Refuse an array that has | Trouble |
+|---|---|
+| No piece at all | It misses one rank's part |
+| Fewer cells put than before | It refuses a new decomposition that leaves out more land tiles |
+| Fewer values than before | It refuses a new mask with more land |
+| Fewer cells put than it had values | It misses one rank in a hundred, if a third of the grid is land |
+| Fewer cells and fewer values (chosen) | More land in tiles that are newly left out must be put as the fill value, which the error says. A lost part can hide if the same restart adds as many cells or values elsewhere in that array |
+
+The ledger cannot count cells against index lists, nor see values, so commits bring both counts. It needs them only for an attempt's first complete step. From then on
+each grant tells the writer so, and the 4.5 MB above are not paid in every step. Arrays are matched by name and shape, so a declaration that gains an array is checked too.
+
+## Repeats that are cut otherwise
+
+A writer is given its grid in its first step, and brings it in the seals of the others. So a restarted rank cut its first step differently from the rank before it, and got `conflict`.
+
+| Option | Verdict |
+|---|---|
+| Always hold fixed pieces back for the seal | An acknowledged put would not be saved. Not built |
+| Each fixed piece is always a put of its own | A put would no longer be all or nothing, and each step would have more records. Not built |
+| A refused put tries the earlier writer's cut (chosen) | It costs nothing until a refusal |
+
+The put's other pieces must then be a repeat by themselves. If the gateway says that the rank has sealed with no put of the fixed ones, they are left to the seal, whose
+repeat compares them. Otherwise they are put. In the same way a refused seal tries again without what the writer added, but only if another step has taken those values.
+A put with a buffer has given its memory back, and its packed copy cannot be parted, so one that mixes both kinds is still refused.
+
+What a seal must bring can now change while an earlier put runs. That was already so for a put without a declaration, which a later seal overtook. So a seal,
+or a put of fixed pieces, now waits for its turn before it notes them, whenever an earlier call is in doubt. That delays a buffer's copy only in a writer's first step, or behind a put without a declaration.
 
 ## In an archive
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect
+from lab import Lab, error_of, expect, open_bug
 
 
 @pytest.mark.usefixtures("one_run")
@@ -87,3 +87,17 @@ def test_restarts_at_any_step_repeat_it_whatever_their_calls(lab: Lab) -> None:
         for step in range(3):
             read = client.observer(stream).open(step)
             assert [read[name][0] for name in NAMES] == [step, 7, step, 7], (program, way)
+
+
+@open_bug("buffered_repeat_with_fixed_arrays_conflicts")
+@pytest.mark.usefixtures("one_run")
+def test_buffered_repeat_with_fixed_arrays_conflicts(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    writer = client.writer("s")
+    put_step(writer, 0, ["txy", "u."], "blocking", 7)
+    put_step(writer, 1, ["t", "u."], "blocking", 7)
+    writer.detach()
+    pieces = {"t": np.full(4, 1.0), "x": np.full(4, 7.0), "y": np.full(4, 7.0)}
+    buffer = 1000 if trigger else None
+    error = error_of(client.writer("s").start_put(1, pieces, MODEL, seal=False, buffer=buffer).wait)
+    expect(error is None, f"the same values are refused: {error}")
