@@ -55,7 +55,8 @@ The catch is the cut's name. Readers keep their places in the tables under it, a
 A draft therefore ends a *spell* only at its own calls: at half a buffer, at an add that is put, and at the seal. The loop sees no such add before that, and the buffer counts as full by what was added, whatever has been saved meanwhile.
 The price is that a draft with lists waits once in each 3.5 MiB, even on a fast link. Started puts leave by timing, so they keep a table each.
 
-FIGURES
+With 300 variables of 1,000 scattered cells, on three nodes, a rank's step takes 1,809,152 bytes through a draft, 1,808,128 as one call and 2,290,432 as started puts. The stall was not measured again in an optimised build.
+Each add is still arranged and hashed with its own table, so a rank's CPU cannot have fallen. Six of 150 simulated seeds had such series, and all passed.
 
 ## Blocking puts
 

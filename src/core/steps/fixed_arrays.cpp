@@ -81,7 +81,7 @@ void CountFixed(State& state, StagedStep& staged, const Commit& put) {
 
 Result<std::optional<FixedArrays>> FixedAfter(const Stream& stream, const StagedStep& staged,
                                               const Commit& seal, bool repeats) {
-  const std::optional<FixedArrays> own = FixedOf(staged, seal, repeats);
+  std::optional<FixedArrays> own = FixedOf(staged, seal, repeats);
   const std::optional<FixedArrays>& known = stream.fixed;
   if (!own || !known) return own ? own : known;
   // An export may hold steps of several attempts, which come in any order.
