@@ -545,6 +545,13 @@ void FragmentIndex::PlaceOnFlash(const Copies& before, SegmentNumber segment,
        static_cast<std::uint16_t>(record.offset / kArenaGranuleBytes), false, before.unverified});
 }
 
+bool FragmentIndex::HoldSegment(SegmentNumber segment) {
+  const std::scoped_lock lock(mutex_);
+  const auto live = live_bytes_.find(segment);
+  if (live != live_bytes_.end()) live->second += kHold;
+  return live != live_bytes_.end();
+}
+
 std::map<SegmentNumber, std::uint32_t> FragmentIndex::TakeThinnedSegments() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(thinned_segments_, {});
@@ -559,6 +566,11 @@ void FragmentIndex::SetUnreadThrough(std::optional<Generation> newest, bool prog
   const std::scoped_lock lock(mutex_);
   unread_through_ = newest;
   scan_progressing_ = progressing;
+}
+
+void FragmentIndex::ExpectUnread(Generation newest) {
+  const std::scoped_lock lock(mutex_);
+  unread_through_ = std::max(unread_through_, std::optional(newest));
 }
 
 void FragmentIndex::Unpin(Slot slot) {

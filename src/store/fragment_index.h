@@ -159,12 +159,15 @@ class FragmentIndex : public std::enable_shared_from_this<FragmentIndex> {
   // Likewise. It takes the place of `earlier` for the records that are still there.
   void AddRewrite(SegmentNumber segment, std::span<const SegmentRecord> records,
                   SegmentNumber earlier);
+  // Keeps a live segment until it is added again. False if it is not live.
+  [[nodiscard]] bool HoldSegment(SegmentNumber segment);
   // Those that have lost records, with the StoredBytes of the rest.
   [[nodiscard]] std::map<SegmentNumber, std::uint32_t> TakeThinnedSegments();
   // Those whose last record has gone.
   [[nodiscard]] std::vector<SegmentNumber> TakeDeadSegments();
   // Segments that have not been read may hold generations up to this one.
   void SetUnreadThrough(std::optional<Generation> newest, bool progressing);
+  void ExpectUnread(Generation newest);  // Of one more.
   [[nodiscard]] bool Scanning(Generation generation) const;
 
  private:

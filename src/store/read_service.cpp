@@ -92,7 +92,10 @@ std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::D
                                                                    io::ScratchPool* local) {
   const FragmentId& id = *FragmentToRead(request);
   auto [copies, pin] = index_.Find(id);
-  if (!copies.held()) return NoCopy(id);
+  if (!copies.held()) {
+    if (flash_ == nullptr || !flash_->MayBeAbsent(id.generation)) return NoCopy(id);
+    return Defer(head, id, ReplyPlan());
+  }
   const std::optional<ReplyPlan> plan = PlanReply(request, copies.length);
   if (!plan) return ReadAnswer{DataOutcome::kInvalid};
 
@@ -105,8 +108,14 @@ std::variant<ReadAnswer, ReadService::Deferred> ReadService::Begin(const wire::D
     if (!scratch) scratch = memory_scratch_.TryTake(bytes);
     if (scratch) return FromMemory(request, *plan, *pin, std::move(scratch));
   }
+  return Defer(head, id, *plan);
+}
+
+std::variant<ReadAnswer, ReadService::Deferred> ReadService::Defer(ByteView head,
+                                                                   const FragmentId& id,
+                                                                   const ReplyPlan& plan) {
   if (*deferred_bytes_ > kMaxDeferredBytes) return ReadAnswer{DataOutcome::kFailed};
-  return std::make_shared<const DeferredRead>(head, id, *plan, deferred_bytes_);
+  return std::make_shared<const DeferredRead>(head, id, plan, deferred_bytes_);
 }
 
 void ReadService::Resume(Deferred read, Caller caller) {

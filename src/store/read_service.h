@@ -70,6 +70,8 @@ class ReadService {
   [[nodiscard]] bool ShortOfScratch() const;
 
  private:
+  [[nodiscard]] std::variant<ReadAnswer, Deferred> Defer(ByteView head, const FragmentId& id,
+                                                         const ReplyPlan& plan);
   [[nodiscard]] ReadAnswer NoCopy(const FragmentId& id) const;
   [[nodiscard]] ReadAnswer FromMemory(const wire::DataRequest& request, const ReplyPlan& plan,
                                       const RecordPin& pin, io::ScratchPool::Lease scratch);

@@ -14,6 +14,7 @@ constexpr Duration kRunTime = 2ms;
 // No operation moves more than a segment, so a working device never takes this long.
 constexpr Duration kHungAfter = 10s;
 constexpr int kRollsPerScrub = 10;
+constexpr Duration kLookPeriod = 500ms;  // For files that have vanished.
 
 }  // namespace
 
@@ -108,6 +109,7 @@ bool FlashTier::Hung() {
 void FlashTier::Step() {
   const bool removed = RemoveGarbage();
   CallRoll();
+  LookForAbsent();
   if (Transfer() || removed) Wake();
 }
 
@@ -118,6 +120,13 @@ void FlashTier::CallRoll() {
   if (roll_due_at_) files_.CallRoll();
   roll_due_at_ = loop_.Now() + roll_period_;
   std::ignore = Reached(*roll_due_at_);
+}
+
+void FlashTier::LookForAbsent() {
+  if (files_.absent().empty() || !Reached(look_due_at_)) return;
+  files_.LookForAbsent();
+  look_due_at_ = loop_.Now() + kLookPeriod;
+  std::ignore = Reached(look_due_at_);
 }
 
 bool FlashTier::RemoveGarbage() {

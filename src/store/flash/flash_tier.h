@@ -36,6 +36,10 @@ class FlashTier {
   void HurrySpills(bool hurry) { hurried_ = hurry; }
   // A reader has asked for a fragment that may be in a segment that has yet to be taken back.
   void RecoverSoon(Generation generation) { files_.RecoverSoon(generation); }
+  // Whether a file that has vanished may hold it. A read then looks whether that is back.
+  [[nodiscard]] bool MayBeAbsent(Generation generation) const {
+    return files_.absent().MayHold(generation);
+  }
   void LeaveDiskRoom(std::uint64_t bytes) { files_.LeaveDiskRoom(bytes); }
   // Store::Trim, but each fragment leaves memory only once its copy on flash has been read again.
   void TrimOnceChecked(Generation generation, std::uint64_t resident_bytes);
@@ -71,6 +75,7 @@ class FlashTier {
   [[nodiscard]] bool RecoverMore();
   [[nodiscard]] bool Scrub();
   void CallRoll();
+  void LookForAbsent();
   [[nodiscard]] bool ServeRead();
   [[nodiscard]] bool Spill();
   [[nodiscard]] bool Compact();
@@ -94,6 +99,7 @@ class FlashTier {
   Pacer pacer_;
   const Duration roll_period_;
   std::optional<Instant> roll_due_at_;
+  Instant look_due_at_;
   Anticipation anticipation_;
   Backoff removal_backoff_;
   Backoff recovery_backoff_;

@@ -62,10 +62,11 @@ Result<bool> SegmentFiles::LoadNext() {
 }
 
 bool SegmentFiles::List() {
-  const Result<std::vector<File>> listing = directory_.List();
+  const auto listing = directory_.List();
   if (!Succeeded(listing)) return false;
   std::vector<std::pair<SegmentName, File>> found;
-  for (const File& file : *listing) {
+  for (const io::Directory::File& listed : *listing) {
+    const File file{listed.name, listed.bytes};
     if (!SegmentName::Resembles(file.name)) continue;
     used_ += file.bytes;
     if (const std::optional<SegmentName> name = SegmentName::Parse(file.name)) {
@@ -78,6 +79,7 @@ bool SegmentFiles::List() {
   for (auto& [name, file] : found) {
     // Folders that were joined have each counted from 1. Only this process knows the new number.
     if (files_.contains(name.number)) name.number = ++last_number_;
+    file.number = name.number;
     files_.emplace(name.number, std::move(file));
     unread_.push_back(name);
   }
@@ -90,7 +92,7 @@ bool SegmentFiles::List() {
 Result<bool> SegmentFiles::Load(const SegmentName& name) {
   const File& file = files_.at(name.number);
   ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
-  const Status read = contents.empty() ? Status() : ReadFile(file.name, 0, contents);
+  const Status read = contents.empty() ? Status() : ReadFile(file, 0, contents);
   bool whole = true;
   if (!Succeeded(read) && read.error().code == Code::kDataLost) {
     contents = {};
@@ -114,7 +116,7 @@ std::optional<int> SegmentFiles::ReadPageByPage(const File& file, ByteSpan conte
   int bad_pages = 0;
   for (std::uint64_t offset = 0; offset < contents.size(); offset += kPageBytes) {
     const ByteSpan page = contents.subspan(offset, kPageBytes);
-    if (ReadFile(file.name, offset, page)) continue;
+    if (ReadFile(file, offset, page)) continue;
     if (++bad_pages > kMostBadPages) return std::nullopt;
     std::ranges::fill(page, std::byte{0});
   }
@@ -156,7 +158,7 @@ bool SegmentFiles::Rewrite(SegmentNumber segment) {
   const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
   transferred_ += contents.size();
   const auto records =
-      ReadFile(file.name, 0, contents).and_then([&] { return ParseSegment(contents, owner_); });
+      ReadFile(file, 0, contents).and_then([&] { return ParseSegment(contents, owner_); });
   if (!Succeeded(records)) return false;
   SegmentBuilder smaller(contents, owner_);
   for (const auto& [id, length, offset] : *records) {
@@ -196,6 +198,7 @@ std::optional<SegmentNumber> SegmentFiles::Create(SegmentBuilder& segment, bool 
     return std::nullopt;
   }
   writing_.Note(file.bytes, loop_.Now() - started);
+  file.number = name.number;
   files_.emplace(name.number, std::move(file));
   return name.number;
 }
@@ -214,13 +217,15 @@ Status SegmentFiles::WriteFile(const File& file) {
   const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
   const Checksum expected = ChecksumOf(contents);
   Status written = directory_.Write(file.name, contents);
-  if (written) written = ReadFile(file.name, 0, contents);
+  if (written) written = ReadFile(file, 0, contents);
   if (!written || ChecksumOf(contents) == expected) return written;
   return Fail(Code::kSystem, "{} does not read back as it was written", file.name);
 }
 
 std::optional<ByteView> SegmentFiles::Read(const FragmentId& id, const ReplyPlan& plan) {
   const Copies copies = index_.Find(id).copies;
+  if (!copies.held())
+    absent_.TakeThoseWith(id.generation, std::bind_front(&SegmentFiles::Readmit, this));
   if (!copies.on_flash() || copies.length != plan.length) return std::nullopt;
   if (!Recall(copies, plan.blocks)) {
     // Thinner reads cost only their own pages.
@@ -279,7 +284,7 @@ Status SegmentFiles::RewriteMarks(const Copies& copies) {
   const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
   transferred_ += 3 * contents.size();
   const auto read = [&] {
-    return ReadFile(file.name, 0, contents).map([&] { return ChecksumOf(contents); });
+    return ReadFile(file, 0, contents).map([&] { return ChecksumOf(contents); });
   };
   // What was garbled on its way in must not replace what is sound on the device.
   if (const Result<Checksum> first = read(); !first || first != read().value_or(~*first)) {
@@ -381,7 +386,7 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
   }
   for (const Extent run : missing) {
     const ByteSpan into = pages(run.first, run.count);
-    const Status read = ReadFile(files_.at(segment).name, run.first * kPageBytes, into);
+    const Status read = ReadFile(files_.at(segment), run.first * kPageBytes, into);
     if (!read) return read;
     transferred_ += into.size();
     // Of a long run, only the last page may be wanted again, by the next record.
@@ -393,17 +398,49 @@ Status SegmentFiles::ReadPages(SegmentNumber segment, std::uint64_t begin, std::
   return {};
 }
 
-Status SegmentFiles::ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into) {
+Status SegmentFiles::ReadFile(const File& file, std::uint64_t offset, ByteSpan into) {
   const Instant started = loop_.Now();
-  Status read = directory_.Read(name, offset, into);
+  Status read = directory_.Read(file.name, offset, into);
   if (read && !into.empty()) reading_.Note(into.size(), loop_.Now() - started);
+  if (read || read.error().code != Code::kDataLost) return read;
   // A file that stays short counts once, or the device would be checked for ever.
-  if (!read && read.error().code == Code::kDataLost && short_or_gone_.insert(name).second)
-    ++signs_of_loss_;
+  if (short_or_gone_.insert(file.name).second) ++signs_of_loss_;
+  const Status opened = into.empty() ? read : directory_.Read(file.name, 0, {});
+  // One that opens and is whole has come back between the two reads.
+  const bool vanished = opened ? IsWhole(file) : opened.error().code == Code::kDataLost;
+  if (vanished && file.number != 0) absent_.Add(file);
   return read;
 }
 
-void SegmentFiles::LookFor(const File& file) { std::ignore = ReadFile(file.name, 0, {}); }
+bool SegmentFiles::IsWhole(const File& file) {
+  return directory_
+      .Read(file.name, UsableBytes(file.bytes) - std::min(UsableBytes(file.bytes), kPageBytes),
+            last_page_.bytes())
+      .has_value();
+}
+
+void SegmentFiles::LookForAbsent() {
+  absent_.TakeInTurn(std::bind_front(&SegmentFiles::Readmit, this));
+}
+
+bool SegmentFiles::Readmit(const File& file) {
+  if (!IsWhole(file)) return false;
+  CollectDeadSegments();
+  if (files_.contains(file.number)) {
+    if (!index_.HoldSegment(file.number)) return false;  // It has just died, or is yet to be read.
+  } else {
+    files_.emplace(file.number, file);
+    used_ += file.bytes;
+  }
+  short_or_gone_.erase(file.name);
+  SegmentName name = SegmentName::Parse(file.name).value();
+  name.number = file.number;
+  unread_.push_back(name);
+  index_.ExpectUnread(name.newest);
+  return true;
+}
+
+void SegmentFiles::LookFor(const File& file) { std::ignore = ReadFile(file, 0, {}); }
 
 void SegmentFiles::CallRoll() {
   constexpr std::size_t kMostFilesInRoll = 256;
@@ -419,18 +456,28 @@ void SegmentFiles::CallRoll() {
 }
 
 bool SegmentFiles::HasGarbage() {
+  CollectDeadSegments();
+  return !garbage_.empty();
+}
+
+void SegmentFiles::CollectDeadSegments() {
   for (const SegmentNumber dead : index_.TakeDeadSegments()) {
     index_.Uncache(dead);
-    garbage_.push_back({std::move(files_.extract(dead).mapped())});
+    File file = std::move(files_.extract(dead).mapped());
+    if (absent_.Has(file)) {
+      used_ -= file.bytes;
+      short_or_gone_.erase(file.name);
+    } else {
+      garbage_.push_back({std::move(file)});
+    }
   }
-  return !garbage_.empty();
 }
 
 bool SegmentFiles::RemoveGarbage() {
   auto [file, expected] = std::move(garbage_.front());
   garbage_.pop_front();
   if (expected) LookFor(file);
-  if (!Succeeded(directory_.Remove(file.name))) {
+  if (!absent_.Has(file) && !Succeeded(directory_.Remove(file.name))) {
     garbage_.push_back({std::move(file), false});
     return false;
   }

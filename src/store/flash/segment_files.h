@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "store/flash/absent_files.h"
 #include "store/flash/pacing.h"
 #include "store/flash/page_cache.h"
 #include "store/flash/read_ahead.h"
@@ -57,6 +58,9 @@ class SegmentFiles {
   std::uint32_t Verify(const FragmentId& id);
   // Opens the next few files in turn, which shows long before a read that some were deleted.
   void CallRoll();
+  // Looks for the next few that have vanished. RecoverMore then takes back those that are there.
+  void LookForAbsent();
+  [[nodiscard]] const AbsentFiles& absent() const { return absent_; }
   void ForgetPages() { cache_.Clear(); }
   [[nodiscard]] std::uint64_t read_bytes_per_s() const { return reading_.bytes_per_s(); }
   [[nodiscard]] bool empty() const { return files_.empty(); }
@@ -78,7 +82,7 @@ class SegmentFiles {
   [[nodiscard]] std::optional<Error> TakeError();
 
  private:
-  using File = io::Directory::File;
+  using File = SegmentFile;
   struct Garbage {
     File file;
     bool expected = true;  // To be there still. A failed write may or may not have left a file.
@@ -108,9 +112,13 @@ class SegmentFiles {
   [[nodiscard]] ByteSpan BodyOf(const Copies& copies) const;
   [[nodiscard]] Status ReadRecord(const Copies& copies, BlockRange range);
   [[nodiscard]] Status ReadPages(SegmentNumber segment, std::uint64_t begin, std::uint64_t end);
-  [[nodiscard]] Status ReadFile(const std::string& name, std::uint64_t offset, ByteSpan into);
+  [[nodiscard]] Status ReadFile(const File& file, std::uint64_t offset, ByteSpan into);
   // Only opens it, to note whether it is missing.
   void LookFor(const File& file);
+  [[nodiscard]] bool IsWhole(const File& file);
+  // Queues an absent file for RecoverMore, if all of it is there again.
+  [[nodiscard]] bool Readmit(const File& file);
+  void CollectDeadSegments();
   void NoteError(const Error& error);
   template <class T>
   [[nodiscard]] bool Succeeded(const Result<T>& result) {
@@ -125,6 +133,7 @@ class SegmentFiles {
   const std::uint64_t capacity_;
   const std::uint64_t mark_;
   io::AlignedBuffer buffer_{kMaxSegmentBytes};
+  io::AlignedBuffer last_page_{PageCache::kPageBytes};
   PageCache cache_{kCacheBytes};
 
   Speedometer reading_;
@@ -141,6 +150,7 @@ class SegmentFiles {
   Generation sorted_for_{};
   std::deque<Garbage> garbage_;
   std::set<std::string> short_or_gone_;
+  AbsentFiles absent_{2 * capacity_};  // None is removed, in case it returns just then.
   bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 

@@ -121,6 +121,48 @@ TEST_P(LostStepsTest, TheyAreRebuiltOnceEnoughOfThemTurnsUp) {
   ExpectProtected(evicted);
 }
 
+class MovedFilesTest : public LostStepsTest {
+ protected:
+  // Under running nodes, until a reader has missed them and for `span` more.
+  Steps MoveAwayAndBack(Duration span) {
+    Steps evicted = StartWithBacklog(5);
+    world().RunFor(3s);
+    std::map<NodeId, FakeDirectory> moved;
+    for (const NodeId node : {3, 4}) {
+      moved.emplace(node, machine(node).disk.flash);
+      machine(node).disk.flash.files().clear();
+    }
+    EXPECT_TRUE(FailsWith(Read(*evicted.rbegin()), Code::kDataLost));
+    world().RunFor(span);
+    for (auto& [node, flash] : moved) machine(node).disk.flash.files().merge(flash.files());
+    return evicted;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MovedFilesTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(MovedFilesTest, TheVeryNextGetFindsThemBack) {
+  for (const Duration span : {0s, 30s}) {
+    for (const Step step : MoveAwayAndBack(span)) EXPECT_TRUE(Ok(Read(step))) << step;
+  }
+}
+
+TEST_P(MovedFilesTest, TheyProtectAgainThoughNobodyReads) {
+  const Steps evicted = MoveAwayAndBack(30s);
+  world().RunFor(30s);
+  ExpectProtected(evicted);
+}
+
+TEST_P(MovedFilesTest, TheyGoWithTheirSteps) {
+  MoveAwayAndBack(30s);
+  user().Administer("s", wire::Rewind{0});
+  world().RunFor(10s);
+  for (const NodeId node : All()) {
+    EXPECT_EQ(machine(node).disk.flash.UsedBytes(), 0);
+    EXPECT_EQ(machine(node).node->Usage().flash_used, 0);
+  }
+}
+
 TEST_P(LostStepsTest, TheyAreWholeIfAllTurnsUpBeforeAnyIsWrittenOff) {
   ExpectProtected(
       MislayFilesUntil([](const core::StagedStep& staged) { return staged.storage.lost; }, {3, 4}));
