@@ -220,6 +220,11 @@ std::string Health(const ClusterStatus& status) {
     text +=
         "Streams may have been lost whole, so unknown ones are in doubt until `sluice forget`.\n";
   }
+  if (status.steps_in_doubt > 0) {
+    text += fmt::format(
+        "Steps that the lost voters may have ended: {}. Opens say so until `sluice forget`.\n",
+        status.steps_in_doubt);
+  }
   if (status.keeps_lost_files) {
     text += "The files of lost steps stay on flash, and take up room, until `sluice forget`.\n";
   }
@@ -231,6 +236,8 @@ std::string Health(const ClusterStatus& status) {
   if (!status.has_quorum) {
     text +=
         fmt::format("There is no quorum, so this may be stale: {}.\n", Escaped(status.awaiting));
+    if (!std::ranges::all_of(status.nodes, &NodeStatus::up))
+      text += "If the silent nodes are gone for good, `sluice recover` says how to go on.\n";
   } else if (!status.awaiting.empty()) {
     text += fmt::format("Steps are withheld: {}.\n", Escaped(status.awaiting));
   }

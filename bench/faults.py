@@ -19,15 +19,18 @@ RACKS, RANKS, TILE_BYTES, BACKLOG = 4, 8, 2 << 20, 16
 STEP_BYTES = RANKS * TILE_BYTES
 MODEL = 200  # Its host.
 APART = "unshare --net --mount --pid --fork --mount-proc --kill-child"
-WORKLOAD = {
-    "name": "faults",
-    "steps": 300,
-    "values": "noise",
-    "cluster": {"nodes": 3, "memory": "128MiB"},
-    "arrays": [{"name": "f", "dtype": "int64", "shape": [RANKS, TILE_BYTES // 8]}],
-    "producers": {"grid": [RANKS, 1]},
-    "consumers": [{"name": "g", "grid": [1, 1]}],
-}
+
+
+def workload(steps: int = 300, tile_bytes: int = TILE_BYTES) -> dict[str, Any]:
+    return {
+        "name": "faults",
+        "steps": steps,
+        "values": "noise",
+        "cluster": {"nodes": 3, "memory": "128MiB"},
+        "arrays": [{"name": "f", "dtype": "int64", "shape": [RANKS, tile_bytes // 8]}],
+        "producers": {"grid": [RANKS, 1]},
+        "consumers": [{"name": "g", "grid": [1, 1]}],
+    }
 
 
 def sh(script: str) -> str:
@@ -71,6 +74,16 @@ def status() -> Any:
     return json.loads(sh("sluice status --json"))
 
 
+def calm_stalls(bench: str, sizes_kib: list[int]) -> dict[str, Any]:
+    stalls = {}
+    for kib in sizes_kib:
+        Path("workload.json").write_text(json.dumps(workload(min(300, 32768 // kib), kib << 10)))
+        for ranks in (1, RANKS):
+            report = json.loads(sh(f"{bench} --ranks-per-process {ranks} --ranks-per-client {ranks}"))
+            stalls[f"{kib} KiB, {ranks} to a client"] = report["stall_ms"]
+    return stalls
+
+
 def trial(options: argparse.Namespace, stripes: list[str]) -> None:
     hosts = range(options.hosts)
     rack_of = [host * RACKS // len(hosts) for host in hosts]
@@ -81,13 +94,17 @@ def trial(options: argparse.Namespace, stripes: list[str]) -> None:
     listed = " ".join(f"{address(host)}:7000 rack=r{rack_of[host]}" for host in hosts)
     sh(f"sluice init {' '.join(stripes)} {listed}")
     nodes = [start_node(host, len(hosts)) for host in hosts]
+    bench = f"ip netns exec h{MODEL} sluice bench workload.json --json --cluster cluster.json"
+    if options.calm:
+        sh("sluice wait")
+        print(json.dumps(calm_stalls(bench, options.calm)))
+        return
     sh(f"sluice wait; head -c {STEP_BYTES} /dev/urandom >step")
     for step in range(BACKLOG):
         sh(f"sluice declare held {step} --bytes {STEP_BYTES} --participants 1 --consumers 1")
         sh(f"sluice put held {step} step --participant 0 --offset 0")
 
-    Path("workload.json").write_text(json.dumps(WORKLOAD))
-    bench = f"ip netns exec h{MODEL} sluice bench workload.json --json --cluster cluster.json"
+    Path("workload.json").write_text(json.dumps(workload()))
     model = subprocess.Popen(bench.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     time.sleep(5)
     leader = next(node["id"] for node in status()["nodes"] if node["leader"])
@@ -119,6 +136,9 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=12)
     parser.add_argument("--lose", choices=("host", "two", "rack"), default="rack")
     parser.add_argument("--back-after", type=float, help="seconds [default: never]")
+    parser.add_argument(
+        "--calm", type=int, nargs="+", metavar="KIB", help="no fault: time puts of these sizes"
+    )
     options, stripes = parser.parse_known_args()
     if os.getpid() == 1:
         trial(options, stripes)

@@ -417,8 +417,14 @@ class SLUICE_API Client {
   [[nodiscard]] Status DiscardNode(std::uint32_t node, Timeout timeout = kDefaultTimeout) const;
   // Has a cluster that waits for ClusterStatus::missing_nodes go on without them, at the cost of
   // its `loss_at_stake` when the call begins. Fails with kConflict if more comes to be at stake.
-  // With a quorum, it only gives up the folders that release 0.3.0 went on without, if any.
+  // With a quorum, it only gives up the memory or folders for which some steps wait, if any.
   [[nodiscard]] Status AcceptLoss(Timeout timeout = kDefaultTimeout) const;
+  // Declares that these silent nodes are gone for good, however many they are, and removes them.
+  // If the ledger needed them, it goes on from the survivors' copy: complete steps stay, in doubt,
+  // and every stream reports kDataLost until it is rewound. Fails with kInvalidArgument if one of
+  // them answers, and with kConflict if the ledger would still wait for other silent nodes.
+  [[nodiscard]] Status GoOnWithout(std::span<const std::uint32_t> nodes,
+                                   Timeout timeout = kDefaultTimeout) const;
 
  private:
   friend class client::ArchiveCalls;

@@ -190,7 +190,7 @@ struct ClusterStatus {
   // The last entry of the ledger that it reflects. Within one founding, a later status has a
   // higher.
   std::uint64_t as_of = 0;
-  // Without a quorum: the nodes that it waits for, or for whose folders.
+  // The nodes that it waits for, or for whose folders. With a quorum, only some steps wait.
   std::vector<std::uint32_t> missing_nodes{};
   // Files of lost steps take up flash, until Client::ForgetStreams deletes them.
   bool keeps_lost_files = false;
@@ -210,6 +210,8 @@ struct ClusterStatus {
   std::string rack_exposure{};
   // Memory that stripes of the usual width cannot use, because some racks are larger than the rest.
   std::uint64_t uneven_rack_bytes = 0;
+  // Kept by Client::GoOnWithout, though the lost voters may have ended them.
+  std::uint64_t steps_in_doubt = 0;
 };
 
 }  // namespace sluice

@@ -22,12 +22,18 @@ Status CheckLive(const Client& client, const LiveStep& live, Timeout patience) {
       });
 }
 
+Result<OpenStep> OpenThoughInDoubt(const Observer& observer, Step step, Timeout timeout) {
+  Result<OpenStep> opened = observer.Open(step, timeout);
+  if (opened || opened.error().code != Code::kDataLost) return opened;
+  return observer.Open(step, timeout);
+}
+
 Result<OpenStep> Observe(const Client& client, const LiveStep& live, Timeout patience) {
   const Result<Observer> observer = client.OpenObserver(live.stream);
   if (!observer) return Fail(observer.error());
   std::optional<OpenStep> opened;
   const auto open = [&] {
-    return observer->Open(live.step, kOpenTimeout).map([&](OpenStep step) {
+    return OpenThoughInDoubt(*observer, live.step, kOpenTimeout).map([&](OpenStep step) {
       opened = std::move(step);
     });
   };

@@ -28,4 +28,8 @@ struct LiveStep {
                                                       const Manifest& manifest, const Batch& batch,
                                                       ByteSpan buffer, Timeout patience);
 
+// An archive hears of the doubt from its Next, and an export carries it in the stream's record.
+[[nodiscard]] Result<OpenStep> OpenThoughInDoubt(const Observer& observer, Step step,
+                                                 Timeout timeout);
+
 }  // namespace sluice::archive

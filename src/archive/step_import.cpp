@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/live_step.h"
 #include "archive/receipts.h"
 #include "archive/requests.h"
 #include "base/text.h"
@@ -164,7 +165,9 @@ Status StepImport::CheckReadable() {
   }
   const auto read = [&](std::size_t number, const Client& client, ByteSpan buffer) {
     return client.OpenObserver(stream_)
-        .and_then([&](const Observer& observer) { return observer.Open(step_, options_.patience); })
+        .and_then([&](const Observer& observer) {
+          return OpenThoughInDoubt(observer, step_, options_.patience);
+        })
         .and_then([&](const OpenStep& step) {
           return ForEachRequest(manifest_, *share[number], buffer, [&](const auto& pieces) {
             return step.Get(pieces, options_.patience);

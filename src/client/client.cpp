@@ -459,6 +459,12 @@ Result<std::vector<Statistics>> OpenStep::GetStatistics(std::span<const Region> 
       });
 }
 
+Status Client::GoOnWithout(std::span<const std::uint32_t> nodes, Timeout timeout) const {
+  return driver_->Run<void>(timeout, [&](Session& session, Tries& tries) {
+    return session.GoOnWithout(tries, {nodes.begin(), nodes.end()});
+  });
+}
+
 Status Client::AcceptLoss(Timeout timeout) const {
   return driver_->Run<void>(
       timeout, [](Session& session, Tries& tries) { return session.AcceptLoss(tries); });

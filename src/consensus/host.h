@@ -40,6 +40,7 @@ struct Lack {
   std::set<NodeId> silent{};
   std::set<NodeId> disks{};     // With those of the silent. Empty if the parity covers them all.
   std::set<NodeId> memories{};  // They may still have logs. Empty while disks are lacking.
+  bool fences = false;          // The silent are gone for good, by the operator's word.
 
   [[nodiscard]] bool empty() const { return silent.empty() && disks.empty() && memories.empty(); }
   [[nodiscard]] std::set<NodeId> Nodes() const {
@@ -103,6 +104,8 @@ class Host {
   [[nodiscard]] virtual std::set<NodeId> MissingMemories(const Disks& /*disks*/) const {
     return {};
   }
+  // Whether an operator has named them all as gone for good. They may then be most.
+  [[nodiscard]] virtual bool AreGone(const std::set<NodeId>& /*silent*/) const { return false; }
   [[nodiscard]] virtual bool Accepts(const Lack& /*lack*/) const { return false; }
   // These two work on a copy of the state, with `unapplied` applied to it.
   // `members` that it does not know are taken to be living.

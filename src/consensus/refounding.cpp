@@ -53,7 +53,7 @@ Lack Refounding::Awaited(const Testimonies& testimonies) const {
 bool Refounding::NeedsSalvage(const Testimonies& testimonies) const {
   if (salvage_.Lost(testimonies)) return true;
   const Lack awaited = Awaited(testimonies);
-  return !awaited.empty() && host_.Accepts(awaited);
+  return !awaited.empty() && (host_.AreGone(awaited.silent) || host_.Accepts(awaited));
 }
 
 bool Refounding::ShouldCoordinate(const Testimonies& testimonies) const {

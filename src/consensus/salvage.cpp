@@ -73,6 +73,7 @@ Disks Salvage::DisksHeard() const {
 
 bool Salvage::Accepted(std::set<NodeId> silent) {
   lack_.disks = host_.MissingDisks(DisksHeard(), silent);
+  lack_.fences = host_.AreGone(silent);
   lack_.silent = std::move(silent);
   lack_.memories = lack_.disks.empty() ? host_.MissingMemories(DisksHeard()) : std::set<NodeId>();
   return lack_.empty() || host_.Accepts(lack_);
@@ -81,7 +82,7 @@ bool Salvage::Accepted(std::set<NodeId> silent) {
 bool Salvage::HasEnough(const Testimonies& testimonies) {
   std::set<NodeId> silent = witnesses_;
   for (const Testimony& testimony : testimonies) silent.erase(NodeOf(testimony.seat));
-  if (!MostAnswer(testimonies.size(), silent.size())) return false;
+  if (!MostAnswer(testimonies.size(), silent.size()) && !host_.AreGone(silent)) return false;
   if (!silent.empty() && !Accepted(silent)) return false;
   witnesses_in_at_ = witnesses_in_at_.value_or(now_);
   const bool all_in = silent.empty() && Missed().empty();
@@ -127,7 +128,7 @@ std::optional<Snapshot> Salvage::Pursue() {
   const auto willing = [&](const Testimony& testimony) { return canvass_.Willing(testimony); };
   // Past a rejected state too, so that its node takes the new one.
   const Term least = EraStart(std::ranges::max(all, {}, &Testimony::applied).applied) +
-                     (lack_.disks.empty() ? 1 : kErasLeapt) * kEraSpan;
+                     (lack_.disks.empty() && !lack_.fences ? 1 : kErasLeapt) * kEraSpan;
   if (!Proposed() || canvass_.ballot() < least || !std::ranges::all_of(testimonies, willing)) {
     const Term term = std::ranges::max(all, {}, &Testimony::term).term;
     canvass_.Propose(std::max(EraStart(term) + kEraSpan, least));

@@ -10,7 +10,7 @@
 //
 // If more disks are missing than the host can do without, or a log may only be out of sight, it
 // waits, and asks for no grant. The host may accept their loss, and that of silent nodes as long as
-// most answer.
+// most answer, or an operator has named them as gone.
 //
 // Enough of the grants must be on disk first. Another reboot would otherwise start a second era at
 // the same index, and a node that had kept its power would take the one's entries for the other's.

@@ -11,6 +11,7 @@
 #include "core/membership/hosts.h"
 #include "core/membership/membership.h"
 #include "core/recovery/missing_disks.h"
+#include "core/recovery/salvage.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/subscriptions.h"
 #include "core/steps/moves.h"
@@ -96,6 +97,8 @@ ClusterStatus StatusOf(const State& state) {
     status.awaiting = WhyWithheld(state);
     status.missing_nodes.assign(state.withheld->nodes.begin(), state.withheld->nodes.end());
   }
+  status.steps_in_doubt = std::ranges::count_if(
+      state.steps, [&](const auto& entry) { return IsInDoubt(state, entry.second); });
   status.as_of = state.index;
   status.may_lack_streams = state.may_lack_streams;
   for (const Node& node : state.nodes) {

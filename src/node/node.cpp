@@ -245,6 +245,7 @@ class StagingNode final : public Node {
     } else if constexpr (std::is_same_v<Message, wire::Consent>) {
       impasse_.Receive(message);
       replica_checker_.Receive(message);
+      if (missing_memory_) missing_memory_->Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Whereabouts>) {
       peers_.Overhear(message.node, message.control);
     } else if constexpr (std::is_same_v<Message, wire::Reload>) {
@@ -395,7 +396,8 @@ class StagingNode final : public Node {
     report.loss_at_stake = impasse_.AtStake(lack);
     const FolderTrouble trouble = io_.folder_trouble();
     report.folder_trouble = TroubleWithDisks(trouble);
-    if (missing_memory_ && !keeper_.Whole()) report.memory_trouble = MissingMemory::kTrouble;
+    report.awaits_memory = missing_memory_ && !keeper_.Whole();
+    if (report.awaits_memory) report.memory_trouble = MissingMemory::kTrouble;
     if (trouble.is_only_memory) report.memory_trouble = trouble.cause;
     report.folder_in_memory = folder_in_memory_;
     report.ledger_copy_fails = disk_copy_.fails() || disk_copy_.is_damaged();

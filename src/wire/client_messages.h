@@ -57,6 +57,7 @@ struct Survey {
 struct AcceptLoss {
   std::set<NodeId> nodes;
   LossAtStake at_most = LossAtStake::kEveryStep;
+  std::set<NodeId> gone{};  // For good, says the operator. Silent, they may then be any number.
 };
 
 struct Request {

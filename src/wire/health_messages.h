@@ -92,6 +92,7 @@ struct Report {
   LossAtStake loss_at_stake = LossAtStake::kNothing;  // Of a Consent.
   std::string folder_in_memory{};  // Its state or flash folder, if a reboot would empty that.
   bool ledger_copy_fails = false;
+  bool awaits_memory = false;  // That is out of its sight. A Consent gives it up.
 };
 
 }  // namespace sluice::wire

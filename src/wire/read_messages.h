@@ -73,6 +73,8 @@ struct Opened {
   std::vector<Step> ended{};  // Some of a long `next_after`, which the reader need name no more.
   Era vouched_since = 0;      // Opens from before this era count no more.
   std::uint64_t fixed_sum = 0;
+  // Not 0 if the caller must first be told that the step is in doubt, once for each such number.
+  LogIndex doubted_since = 0;
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

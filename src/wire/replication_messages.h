@@ -73,6 +73,7 @@ struct Consent {
   LogIndex as_of = 0;
   std::set<NodeId> nodes;
   LossAtStake at_most = LossAtStake::kNothing;
+  std::set<NodeId> gone{};  // As in AcceptLoss.
 };
 
 // Starts or renews a feed of committed entries.

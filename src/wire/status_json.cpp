@@ -130,6 +130,7 @@ std::string StatusJson(const ClusterStatus& status) {
                       {"network_troubles", status.network_troubles},
                       {"missing_nodes", status.missing_nodes},
                       {"keeps_lost_files", status.keeps_lost_files},
+                      {"steps_in_doubt", status.steps_in_doubt},
                       {"founding", fmt::format("{:016x}", status.founding)},
                       {"may_lack_streams", status.may_lack_streams},
                       {"foreign_nodes", status.foreign_nodes},

@@ -27,7 +27,9 @@ add_test(NAME simulator COMMAND sluice_sim --count ${seeds} --jobs 8)
 math(EXPR seeds "${seeds} / 10")
 add_test(NAME simulator.small_steps COMMAND sluice_sim --small-steps --count ${seeds} --jobs 2)
 add_test(NAME simulator.racks COMMAND sluice_sim --racks --count ${seeds} --jobs 2)
-set_tests_properties(simulator simulator.small_steps simulator.racks PROPERTIES TIMEOUT 900 LABELS simulated)
+add_test(NAME simulator.lost_voters COMMAND sluice_sim --lost-voters --count ${seeds} --jobs 2)
+set_tests_properties(simulator simulator.small_steps simulator.racks simulator.lost_voters
+  PROPERTIES TIMEOUT 900 LABELS simulated)
 
 # Expected to fail: each has a page in journal/bugs. Another change may shift a seed's history, so
 # each may also pass.

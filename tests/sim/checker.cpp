@@ -162,6 +162,37 @@ void Checker::ExpectStepsOnFlashToLast(const ClusterStatus& status) {
   }
 }
 
+void Checker::ExpectCompleteStepsToStay() {
+  staying_.emplace();
+  for (const Machine& machine : cluster_.machines()) {
+    if (!machine.node || machine.node->ledger().state().era != era_) continue;
+    for (const auto& [generation, staged] : machine.node->ledger().state().steps) {
+      if (staged.complete()) staying_->insert(NameOf(staged));
+    }
+  }
+}
+
+void Checker::NoteStepsInDoubt(const core::State& state) {
+  report_.Require(staying_.has_value(), "voters were given up, though nobody had named them");
+  std::set<StepName> missed = std::exchange(staying_, std::nullopt).value_or(std::set<StepName>());
+  for (const core::StagedStep& staged : std::views::values(state.steps)) {
+    const StepName name = NameOf(staged);
+    StepHistory& step = history_.steps.at(name);
+    report_.Count("reached: step is kept in doubt", staged.Name());
+    if (step.aborted_at || UndoesRelease(staged, step))
+      report_.Count("reached: step in doubt had ended", staged.Name());
+    missed.erase(name);
+    history_.in_doubt[name] = history_.EpochOf(name.stream) + 1;
+    step.aborted_at.reset();
+    step.released_by_subscribers.clear();
+    for (StepHistory::Group& group : step.groups) group.released.clear();
+  }
+  for (const StepName& name : missed) {
+    report_.Require(history_.MayBeGone(name), "{} was complete on a survivor, but was not kept",
+                    core::NameOf(name.stream, name.step));
+  }
+}
+
 Checker::Files Checker::FilesOf(Machine& machine) {
   Disk& disk = machine.disk;
   const auto copy = disk.ledger.files().find(node::DiskCopy::kName);
@@ -202,6 +233,7 @@ void Checker::EnterEra(const core::State& state) {
     ++history_.losses_accepted;
     if (consented) lasting_.clear();
   }
+  if (state.doubted_before == state.era_began_at) NoteStepsInDoubt(state);
   history_.survivors = lasting_;
   for (const core::StagedStep& staged : std::views::values(state.steps)) {
     const StepName name = NameOf(staged);

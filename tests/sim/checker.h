@@ -21,6 +21,8 @@ class Checker {
   void ExpectEvictedStepsToLast(const std::vector<Machine*>& wiped);
   // Likewise, those that a protected cluster has just said are wholly on flash.
   void ExpectStepsOnFlashToLast(const ClusterStatus& status);
+  // In doubt, through the next salvage: those that any running node has in its ledger.
+  void ExpectCompleteStepsToStay();
   void AllowSalvage(bool allowed) { salvage_allowed_ = allowed; }
   void AllowAcceptedLoss(bool allowed) {
     accepts_loss_from_ = allowed ? Instant::min() : Instant::max();
@@ -69,6 +71,7 @@ class Checker {
   void LookAtLedger(const Machine& machine, const core::Ledger& ledger);
   void Advance(const core::State& state);
   void EnterEra(const core::State& state);
+  void NoteStepsInDoubt(const core::State& state);
   void CheckSynced(const core::StagedStep& staged, const core::PlacementView& placement);
   void CheckStaysOnFlash(const core::StagedStep& staged, const core::PlacementView& placement);
   void NoteRewinds(const std::string& name, const core::Stream& stream);
@@ -105,6 +108,7 @@ class Checker {
   std::vector<Files> standstill_;  // By machine.
   std::set<Era> eras_;
   std::set<StepName> lasting_;
+  std::optional<std::set<StepName>> staying_;
   // From the furthest that any replica has been.
   Era era_ = 0;
   LogIndex index_ = 0;

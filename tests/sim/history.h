@@ -128,6 +128,8 @@ struct History {
   std::map<std::string, std::map<core::Epoch, core::Epoch>> epochs;
   std::map<std::string, core::Epoch> salvaged_in;  // The last time.
   std::uint64_t losses_accepted = 0;
+  // Kept without most voters, each with the epoch that then began. Its end may have been undone.
+  std::map<StepName, core::Epoch> in_doubt;
   std::set<StepName> survivors;  // Of the last salvage: those that it kept, or had to.
   bool holding = false;          // Consumers put off their releases.
   std::uint64_t version = 0;     // Grows whenever something may have changed.

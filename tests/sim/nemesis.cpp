@@ -110,6 +110,8 @@ Script Nemesis::Inject(Fault fault) {
       return Destroy(BootBeforeMounts());
     case Fault::kLoseRack:
       return WithStepsHeld(Destroy(LoseRack()));
+    case Fault::kLoseVotersForGood:
+      return Destroy(LoseVotersForGood());
     case Fault::kCutOffRack:
       return CutOffRack();
     case Fault::kKillRank:

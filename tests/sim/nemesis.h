@@ -82,6 +82,9 @@ class Nemesis {
   Script LoseDuringMove();
   Script LosePastParity();
   Script LoseLedger();
+  [[nodiscard]] bool AllKnowEveryStream() const;
+  Script LoseVotersForGood();
+  Script GoOnWithout(Victims victims);
   Script WipeVoters(Victims victims);
   Script ChooseMostVoters(Victims& victims);
   // Acts for the operator, if the folders of the `wiped` are more than the parity covers.

@@ -11,7 +11,8 @@ constexpr Duration kLongestHold = 100s;
 
 // Freeing a step also ends the need to repair or move it, which would hide a repair that is stuck.
 Script Nemesis::WithStepsHeld(Script fault) {
-  const bool loses_data = std::ranges::count(plan_.faults, Fault::kLosePastParity) > 0;
+  const bool loses_data = std::ranges::count(plan_.faults, Fault::kLosePastParity) > 0 ||
+                          std::ranges::count(plan_.faults, Fault::kLoseVotersForGood) > 0;
   if (loses_data || history_.holding || rng_.Percent(50)) co_return co_await fault;
   report_.Count("fault: readers stop releasing");
   history_.holding = true;
@@ -196,24 +197,28 @@ Script Nemesis::ChooseMostVoters(Victims& victims) {
   co_return {};
 }
 
-// A majority of the voters lose their logs, often after committing for a while on their own.
-Script Nemesis::LoseLedger() {
-  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
-  Victims victims;
-  co_await ChooseMostVoters(victims);
-  // A stream that only the victims had heard of could not be told from a new one.
+// A stream that only the victims had heard of could not be told from a new one.
+bool Nemesis::AllKnowEveryStream() const {
   const auto known = [&](const StreamPlan& stream) {
     return std::ranges::all_of(cluster_.machines(), [&](const Machine& machine) {
       return !machine.node || machine.node->ledger().state().FindStream(stream.name) != nullptr;
     });
   };
+  return std::ranges::all_of(plan_.streams, known);
+}
+
+// A majority of the voters lose their logs, often after committing for a while on their own.
+Script Nemesis::LoseLedger() {
+  if (draining_ || std::exchange(changing_a_stream_, true)) co_return {};
+  Victims victims;
+  co_await ChooseMostVoters(victims);
   // If every node in the cluster file came back empty, they would found a new cluster.
   const auto survives = [&](const auto& contact) {
     const Machine& machine = cluster_.machines()[contact.first];
     return machine.node && std::ranges::count(victims, &machine) == 0;
   };
   const bool listed = std::ranges::any_of(cluster_.file().Contacts(), survives);
-  if (listed && std::ranges::all_of(plan_.streams, known)) co_await WipeVoters(victims);
+  if (listed && AllKnowEveryStream()) co_await WipeVoters(victims);
   changing_a_stream_ = false;
   co_return {};
 }

@@ -62,6 +62,21 @@ Script Operator::AcceptLoss() {
   }
 }
 
+Script Operator::GoOnWithout(std::set<std::uint32_t> gone) {
+  const auto give = [&](client::Tries& tries) {
+    return caller_.session().GoOnWithout(tries, gone);
+  };
+  for (;;) {
+    const Status done = co_await caller_.Try<void>("go on without", give, 3 * kPatience);
+    if (!done) awaiting_ = fmt::format("a way on ({})", done.error().message);
+    if (done || (done.error().code != Code::kConflict && !caller_.Again(done, false))) {
+      caller_.Expect(done);
+      co_return {};
+    }
+    co_await caller_.Sleep(kPollPeriod);
+  }
+}
+
 io::Coroutine<Status> Operator::Insist(const char* what, Order order) {
   const auto give = [&](client::Tries& tries) { return (caller_.session().*order)(tries); };
   Status done;

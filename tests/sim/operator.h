@@ -18,6 +18,8 @@ class Operator {
   Script Remove(NodeId node);
   Script Forget();
   Script AcceptLoss();
+  // It waits for any other node that is silent.
+  Script GoOnWithout(std::set<std::uint32_t> gone);
   Script Rewind(std::string stream, Step first);
   Script Abort(std::string stream, Step step);
   Script Retire(std::string stream, core::Retiree who);

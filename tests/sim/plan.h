@@ -71,6 +71,7 @@ enum class Fault : std::uint8_t {
   kBootBeforeMounts,
   kLoseRack,  // Only with racks.
   kCutOffRack,
+  kLoseVotersForGood,  // Only with Variant::lost_voters.
 };
 inline constexpr std::size_t kFaultKinds = static_cast<std::size_t>(Fault::kPauseRank) + 1;
 

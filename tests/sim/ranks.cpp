@@ -364,7 +364,8 @@ Script Consumer::Run() {
     }
     if (!opened && opened.error().code == Code::kDataLost) OnLost(opened.error());
     if (!opened) session().NoteTaken(*reader, opened.error());
-    if (Enter(reader->heard.value_or(client::Heard{}).epoch)) {
+    if (const core::Epoch before = epoch(); Enter(reader->heard.value_or(client::Heard{}).epoch)) {
+      GoBackToStepsInDoubt(before);
       ended_ = false;
       if (opened) session().Abandon(**opened);
       reader->opened.clear();
@@ -396,6 +397,12 @@ Script Consumer::OnOpened(ReaderPtr reader, StepPtr open, Instant asked_at) {
   Report& report = stage().report;
   report.Require(HistoryOf(step).MayBeComplete(),
                  "promise 1: opened before every participant has sealed: {}", Doing());
+  if (const auto doubt = stage().history.in_doubt.find(NameOf(step));
+      doubt != stage().history.in_doubt.end() && doubt->second <= epoch()) {
+    report.Count("reached: step in doubt is opened", address());
+    report.Require(told_in_ >= doubt->second && told_lost_from_ <= step,
+                   "step {} is in doubt, but came untold: {}", step, Doing());
+  }
   report.Require(step >= resume_at(), "promise 3: step {} came twice: {}", step, Doing());
   report.Require(asked_at <= HistoryOf(step).aborted_at.value_or(asked_at),
                  "step {} came back after it was aborted: {}", step, Doing());
@@ -505,6 +512,14 @@ void Consumer::OnLost(const Error& error) {
   stage().report.Require(stage().history.salvaged_in.contains(stream().name) && error.step,
                          "unexpected error: {}", Doing());
   told_lost_from_ = std::min(told_lost_from_, error.step.value_or(kMaxStep));
+  told_in_ = stage().history.EpochOf(stream().name);
+}
+
+void Consumer::GoBackToStepsInDoubt(core::Epoch since) {
+  for (const auto& [name, kept_in] : stage().history.in_doubt) {
+    if (name.stream == stream().name && since < kept_in && kept_in <= epoch())
+      ResumeAt(std::min(resume_at(), name.step));
+  }
 }
 
 bool Consumer::MayHaveReleased(Step step) {

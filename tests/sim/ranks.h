@@ -112,6 +112,8 @@ class Consumer final : public RankProcess {
   Script Read(StepPtr open);
   // With no `open`, the step is released unread.
   Script Release(ReaderPtr reader, Step step, StepPtr open);
+  // To those that a salvage after that epoch has kept in doubt.
+  void GoBackToStepsInDoubt(core::Epoch since);
   void OnLost(const Error& error);
   // Whether this consumer, or an earlier process of it, may have done with the step, or was told
   // that it is lost.
@@ -121,6 +123,7 @@ class Consumer final : public RankProcess {
   std::size_t group_;
   bool uses_next_;
   Step told_lost_from_ = kMaxStep;
+  core::Epoch told_in_ = 0;      // The stream's, when it was last told of a loss.
   core::Epoch released_in_ = 0;  // When it last released a step that it had opened.
   bool ended_ = false;           // It has been told that the stream has, or that it is retired.
 };

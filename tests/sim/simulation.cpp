@@ -157,12 +157,14 @@ void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
 }  // namespace
 
 Report Simulate(std::uint64_t seed, bool verbose, const Variant& variant) {
-  const auto [cards, small_steps, racks, whole_puts] = variant;
+  const auto [cards, small_steps, racks, whole_puts, lost_voters] = variant;
   Rng rng(seed);
   Plan plan = Plan::Draw(rng, whole_puts);
   plan.cards = cards;
   if (racks) plan.PutInRacks(rng);
   if (small_steps) plan.ShrinkSteps(rng);
+  if (lost_voters)
+    plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 3, Fault::kLoseVotersForGood);
   World world(rng.Next(), plan.link);
   world.SetPostJitter(plan.post_jitter);
   SetUpLog(world, verbose);

@@ -11,6 +11,7 @@ struct Variant {
   bool small_steps = false;
   bool racks = false;
   bool whole_puts = false;
+  bool lost_voters = false;
 };
 
 // Checks the promises after every event. Once the faults are over, every step must be put, read and

@@ -183,3 +183,4 @@ class ClusterStatus:
     is_rack_protected: bool
     rack_exposure: str
     uneven_rack_bytes: int
+    steps_in_doubt: int

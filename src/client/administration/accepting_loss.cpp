@@ -1,19 +1,50 @@
 // Having a cluster go on without the nodes or folders that it waits for.
+#include <fmt/ranges.h>
+
 #include "client/administration/administration.h"
 
 namespace sluice::client {
+namespace {
+
+// One survey may miss a node that is only slow.
+constexpr int kRoundsUntilSilent = 4;
+
+Status CheckAreSilent(const ClusterStatus& status, const std::set<std::uint32_t>& gone) {
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.up || !gone.contains(node.id)) continue;
+    return Fail(Code::kInvalidArgument, "node {} answers, so it is not gone", node.id);
+  }
+  return {};
+}
+
+std::set<NodeId> AlsoSilent(const ClusterStatus& status, const std::set<std::uint32_t>& gone) {
+  std::set<NodeId> silent(status.missing_nodes.begin(), status.missing_nodes.end());
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.up && node.state != NodeState::kDead) silent.insert(node.id);
+    if (node.up) silent.erase(node.id);
+  }
+  std::erase_if(silent, [&](NodeId node) { return gone.contains(node); });
+  return silent;
+}
+
+}  // namespace
 
 // The first answer says what the caller gives up. A salvage may then find more nodes to be missing
 // than the first that it waited for, so this takes rounds, but those must cost no more.
 Steps<void> Administration::AcceptLoss(Tries& tries) {
   std::optional<Error> why;  // It says more than a node that is down would.
+  bool began_with_quorum = false;
   for (wire::AcceptLoss accepted{{}, LossAtStake::kNothing};;) {
     auto asked = liaison_.Insist<ClusterStatus>(tries, accepted);
     const Result<ClusterStatus> status = co_await asked;
     if (!status) co_return Fail(why.value_or(status.error()));
-    if (status->has_quorum) co_return Status();
+    if (!why) began_with_quorum = status->has_quorum;
+    if (status->has_quorum &&
+        (!began_with_quorum || status->loss_at_stake == LossAtStake::kNothing))
+      co_return Status();
     if (!why) accepted.at_most = status->loss_at_stake;
-    if (status->loss_at_stake > accepted.at_most) {
+    // Consent to some nodes' memory is none to a salvage, which gives up every node's.
+    if (status->loss_at_stake > accepted.at_most || (began_with_quorum && !status->has_quorum)) {
       co_return Fail(Code::kConflict,
                      "more is at stake than when this call began, so it accepts nothing more: {}",
                      status->awaiting);
@@ -24,6 +55,70 @@ Steps<void> Administration::AcceptLoss(Tries& tries) {
     why = Error{Code::kUnavailable, status->awaiting};
     const bool again = co_await tries.Retry(*why);
     if (!again) co_return Fail(*why);
+  }
+}
+
+// Nothing is consented to before a status has shown that the nodes are silent.
+Steps<void> Administration::RegainQuorum(Tries& tries, std::set<std::uint32_t> gone) {
+  wire::AcceptLoss accepted{.nodes = {gone.begin(), gone.end()},
+                            .gone = {gone.begin(), gone.end()}};
+  wire::Request::What request = wire::Survey{};
+  for (int rounds = 0;;) {
+    auto asked = liaison_.Insist<ClusterStatus>(tries, request);
+    const Result<ClusterStatus> status = co_await asked;
+    if (!status) co_return Fail(status.error());
+    const Status silent = CheckAreSilent(*status, gone);
+    if (!silent || status->has_quorum) co_return silent;
+    const std::set<NodeId> others = AlsoSilent(*status, gone);
+    rounds = others.empty() || status->nodes.empty() ? 0 : rounds + 1;
+    if (rounds == kRoundsUntilSilent) {
+      co_return Fail(Code::kConflict,
+                     "other nodes are silent too, and may have a later ledger ({}): start them, or "
+                     "name them as gone",
+                     fmt::join(others, ","));
+    }
+    if (status->nodes.empty() || rounds > 0) {
+      gateway_.MoveOn("has no ledger, or reaches too few nodes");
+    } else {
+      accepted.nodes.insert(status->missing_nodes.begin(), status->missing_nodes.end());
+      request = accepted;
+    }
+    const Error why{Code::kUnavailable, status->awaiting};
+    const bool again = co_await tries.Retry(why);
+    if (!again) co_return Fail(why);
+  }
+}
+
+// While they are only dead, gets wait for their fragments.
+Steps<void> Administration::GoOnWithout(Tries& tries, std::set<std::uint32_t> gone) {
+  if (gone.empty() || *gone.rbegin() >= kMaxNodes) {
+    co_return Fail(Code::kInvalidArgument, "name the nodes that are gone, by ids below {}",
+                   kMaxNodes);
+  }
+  auto regaining = RegainQuorum(tries, gone);
+  const Status regained = co_await regaining;
+  if (!regained) co_return regained;
+  for (;;) {
+    auto surveyed = GetStatus(tries);
+    const Result<ClusterStatus> status = co_await surveyed;
+    if (!status) co_return Fail(status.error());
+    if (Status silent = CheckAreSilent(*status, gone); !silent) co_return silent;
+    Error why{Code::kUnavailable, status->awaiting};
+    bool done = status->has_quorum;
+    for (const NodeStatus& node : status->nodes) {
+      if (!status->has_quorum || !gone.contains(node.id)) continue;
+      if (node.state != NodeState::kDead) {
+        why.message = fmt::format("node {} is silent, but not yet declared dead", node.id);
+        done = false;
+        continue;
+      }
+      auto dismissing = Dismiss(tries, node.id, /*drain=*/false);
+      const Status dismissed = co_await dismissing;
+      if (!dismissed) co_return dismissed;
+    }
+    if (done) co_return Status();
+    const bool again = co_await tries.Retry(why);
+    if (!again) co_return Fail(why);
   }
 }
 

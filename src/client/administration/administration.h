@@ -1,6 +1,7 @@
 // A session's calls that need no writer or reader: to streams, groups, quotas and the cluster.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "client/gateway/liaison.h"
@@ -30,6 +31,7 @@ class Administration {
 
   // accepting_loss.cpp
   Steps<void> AcceptLoss(Tries& tries);
+  Steps<void> GoOnWithout(Tries& tries, std::set<std::uint32_t> gone);
 
   // for_archives.cpp
   Steps<wire::StreamImage> ReadStream(Tries& tries, wire::ReadStream request);
@@ -41,6 +43,8 @@ class Administration {
  private:
   // Administer. It gives the epoch that the action ended or took effect in.
   Steps<core::Epoch> Order(Tries& tries, std::string stream, wire::StreamCommand::Action action);
+  // GoOnWithout, up to the quorum.
+  Steps<void> RegainQuorum(Tries& tries, std::set<std::uint32_t> gone);
 
   Liaison& liaison_;
   GatewayLink& gateway_ = liaison_.gateway();

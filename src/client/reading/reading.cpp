@@ -51,6 +51,20 @@ Status CheckSoleReader(const ReaderState& reader) {
               Quoted(reader.consumer.group));
 }
 
+Status TellOfDoubt(ReaderState& reader, const wire::Opened& opened) {
+  if (opened.doubted_since == 0 ||
+      std::exchange(reader.doubt_told, opened.doubted_since) == opened.doubted_since) {
+    return {};
+  }
+  return Fail(
+      {Code::kDataLost,
+       fmt::format("{} and the other steps from before the ledger's voters were lost are in "
+                   "doubt, since those may have released, aborted or rewound them. To read "
+                   "them anyway, call again with this handle, or run `sluice forget`",
+                   core::NameOf(reader.stream, opened.step)),
+       opened.step});
+}
+
 TakenNews NewsTakenBy(const ReaderState& reader) {
   return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken};
 }
@@ -475,6 +489,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
       LearnFrom(*reader, epoch, answer.error());
       co_return Fail(answer.error());
     }
+    if (Status sure = TellOfDoubt(*reader, *answer); !sure) co_return Fail(sure.error());
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
     reader->life = answer->life;
@@ -528,6 +543,7 @@ Steps<StepPtr> Reading::Observe(Tries& tries, ReaderPtr observer, std::optional<
     const bool again = co_await tries.Retry(answer.error());
     if (!again) co_return Fail(answer.error());
   }
+  if (Status sure = TellOfDoubt(*observer, *answer); !sure) co_return Fail(sure.error());
   opened->epoch = answer->epoch;
   if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
   auto& newest = observer->newest_observed;
@@ -731,6 +747,7 @@ void Reading::UndoOpen(ReaderState& reader, const Result<StepPtr>& unseen) {
   } else if (IsNews(error)) {
     --reader.news_in_calls;
     reader.heard = reader.taken;
+    reader.doubt_told = 0;
     if (error.code == Code::kRewound) reader.rewind->Clear();
   } else {
     return;

@@ -143,6 +143,7 @@ struct ReaderState {
   std::shared_ptr<const Schema> schema{};
   PastPlans past_plans{};
   std::optional<std::pair<core::Epoch, Step>> newest_observed{};
+  LogIndex doubt_told = 0;  // The last wire::Opened::doubted_since that it has told of.
   std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   core::WorkerLimits limits{};

@@ -226,6 +226,7 @@ void RewriteDormant(State& state, const std::function<Bytes(ByteView)>& rewrite)
 Status Apply(State& state, const ForgetStreams& forget) {
   if (state.dormant.forgotten_at > forget.as_of) return {};
   if (state.era_began_at <= forget.as_of) state.may_lack_streams = false;
+  if (state.doubted_before <= forget.as_of) state.doubted_before = 0;
   if (state.kept_files && state.kept_files->since <= forget.as_of) state.kept_files.reset();
   ChangeDormant(state, [&] {
     state.dormant = ThoseThatMayGoOn(state.dormant);

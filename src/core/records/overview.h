@@ -85,6 +85,7 @@ struct Overview {
   GivenUpFoundings given_up;
   std::optional<KeptFiles> kept_files;  // Until `sluice forget`.
   std::optional<WithheldSteps> withheld;
+  LogIndex doubted_before = 0;  // Steps from before it are in doubt, until `sluice forget`.
 
   // A bound on the ledger's memory, without what the backlogs' and dormant streams' loans cover.
   std::uint64_t metadata_bytes = 0;

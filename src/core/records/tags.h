@@ -82,6 +82,7 @@ struct Tags<core::State> {
     field(1190, state.by_racks);
     field(1191, state.live_breadth);
     field(1192, state.racks_changed_at);
+    field(1400, state.doubted_before);
   }
 };
 

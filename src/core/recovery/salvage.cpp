@@ -19,6 +19,10 @@ void Drop(State& state, Stream& stream, const std::vector<Step>& steps) {
     ForgetRemembered(state, stream.steps.remembered.begin()->second);
 }
 
+std::vector<Step> Unfinished(const Stream& stream) {
+  return {stream.steps.unfinished.begin(), stream.steps.unfinished.end()};
+}
+
 // Nobody need put a step again that all its groups have released.
 void FreeWhatOnlyObserversLose(State& state, Stream& stream) {
   for (const Step step : StepsToDrop(state, stream)) {
@@ -74,9 +78,11 @@ void Salvage(State& state, const NewEra& next) {
   state.era = state.salvaged_into = next.era;
   if (!next.vouched) state.vouched_since = next.era;
   state.may_lack_streams |= !next.vouched;
+  if (next.keeps_in_doubt) state.doubted_before = state.index;
   for (auto& [name, stream] : state.streams) {
     if (next.vouched) FreeWhatOnlyObserversLose(state, stream);
-    const std::vector<Step> dropped = StepsToDrop(state, stream);
+    const std::vector<Step> dropped =
+        next.keeps_in_doubt ? Unfinished(stream) : StepsToDrop(state, stream);
     SalvageRecord(state, stream);
     Drop(state, stream, dropped);
     ReckonStream(state, name, stream);
@@ -94,7 +100,7 @@ void PutAllInDoubt(State& state, Era era) {
   state.changes->nodes = true;
   for (auto& [name, stream] : state.streams) {
     SalvageRecord(state, stream);
-    Drop(state, stream, {stream.steps.unfinished.begin(), stream.steps.unfinished.end()});
+    Drop(state, stream, Unfinished(stream));
     ReckonStream(state, name, stream);
     state.changes->streams.insert(name);
   }

@@ -4,6 +4,9 @@
 // those is kept. The end of a step that was sent to flash is on disk before anyone is told of it
 // (cluster/disk_copies.h), so those stay if the disks vouch for the state (missing_disks.h). Each
 // stream that may have lost a step remembers where, and takes no more until it is rewound.
+//
+// If the operator has named the voters as gone, every complete step stays instead, and is in doubt:
+// each consumer's Next tells of that first, and so does each handle's first open of one by number.
 #pragma once
 
 #include "core/records/state.h"
@@ -18,6 +21,7 @@ struct NewEra {
   DiskIds disks{};
   std::optional<AcceptedLoss> accepted{};
   bool tied = false;  // As many witnesses have another state of this entry. See disputes.h.
+  bool keeps_in_doubt = false;  // Never with `vouched`.
 };
 
 // Whether it has more that outlasts a reboot than the records of finished streams: a step on flash,
@@ -28,6 +32,10 @@ void Salvage(State& state, const NewEra& next);
 // For a ledger that turns out to lack calls that it had vouched for. It may have been serving other
 // clients meanwhile, so its complete steps stay. So do the files of steps that it lacks.
 void PutAllInDoubt(State& state, Era era);
+
+[[nodiscard]] inline bool IsInDoubt(const Overview& state, const StagedStep& staged) {
+  return staged.declared_at < state.doubted_before;
+}
 
 // They stay out of the freed steps, so that they read as lost.
 void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);

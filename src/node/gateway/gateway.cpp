@@ -532,6 +532,7 @@ io::Coroutine<std::optional<wire::Reply::What>> Gateway::Conclude(
     opened.skipped =
         core::SkippedBefore(lookups_.StreamOf(staged), open.pin.consumer.group, staged.step);
     opened.ended = lookups_.EndedAmong(open, staged);
+    if (lookups_.KnowsOfDoubt(open, staged)) opened.doubted_since = 0;
     opened.delivery = lookups_.DeliveryFor(open, staged);
     const bool must_last = open.resumes || !opened.skipped.empty() ||
                            (opened.delivery > 1 && staged.lasting()) ||

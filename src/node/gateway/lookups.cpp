@@ -34,6 +34,20 @@
 namespace sluice::node {
 namespace {
 
+bool HasHeardOfLoss(const core::Stream& stream, const wire::Open& open) {
+  const std::optional<Step> heard = core::UnlessOutdated(stream, open.lost_from, open.gaps_told);
+  return stream.loss && stream.loss->ToldBy(heard, open.pin.consumer.group);
+}
+
+void MentionDoubt(const core::State& state, const core::Stream& stream, Error& loss) {
+  const auto& live = stream.steps.live;
+  if (live.empty() || !core::IsInDoubt(state, state.steps.at(live.begin()->second))) return;
+  loss.message += fmt::format(
+      ". The steps that the other nodes had, from {} on, can be read but are in doubt: the lost "
+      "voters may have released, aborted or rewound them",
+      live.begin()->first);
+}
+
 // Searches a stream, also one that is dormant or to which nothing has happened.
 template <class Search>
 Result<const core::StagedStep*> WithStream(const core::State& state, const std::string& name,
@@ -134,12 +148,12 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     if (core::PredatesImport(stream, open.epoch, consumer)) {
       told = Fail(Code::kDataLost, "the stream was imported");
     }
-    const std::optional<Step> heard = core::UnlessOutdated(stream, open.lost_from, open.gaps_told);
-    const bool knows = stream.loss && stream.loss->ToldBy(heard, consumer.group);
     // A loss is told before the rewinds that followed it.
-    if (open.next_after && !knows && (told || told.error().code == Code::kRewound)) {
+    if (open.next_after && !HasHeardOfLoss(stream, open) &&
+        (told || told.error().code == Code::kRewound)) {
       told = core::CheckNoGap(open.stream, stream, consumer).and_then([&] { return told; });
     }
+    if (!told && told.error().code == Code::kDataLost) MentionDoubt(state_, stream, told.error());
     // An old job must not take the news that is due to the new one.
     if (!told && told.error().step) {
       told = core::CheckMayTakeNews(open.stream, stream, consumer.group, open.ranks).and_then([&] {
@@ -229,6 +243,12 @@ std::vector<Step> Lookups::EndedAmong(const wire::Open& open,
                        [&](Step step) { return !live.contains(step) && freed.Has(step); });
   ended.resize(ended.size() - std::min(ended.size(), kLeft));
   return ended;
+}
+
+bool Lookups::KnowsOfDoubt(const wire::Open& open, const core::StagedStep& staged) const {
+  const core::Stream& stream = StreamOf(staged);
+  return open.next_after || HasHeardOfLoss(stream, open) ||
+         (stream.loss && core::KnowsOfLoss(*stream.loss, open.pin.consumer));
 }
 
 std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::StagedStep& staged) const {
@@ -344,6 +364,7 @@ wire::Opened Lookups::OpenedOf(const core::StagedStep& staged, const Digest& kno
                       .life = StreamOf(staged).life,
                       .vouched_since = state_.vouched_since,
                       .fixed_sum = staged.contents.fixed_sum};
+  if (core::IsInDoubt(state_, staged)) opened.doubted_since = state_.doubted_before;
   if (opened.declaration.digest == known_declaration && !expected.empty() &&
       core::Matches(expected, staged.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.

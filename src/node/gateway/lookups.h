@@ -37,6 +37,8 @@ class Lookups {
   // As in wire::Opened, for an open that has found that step.
   [[nodiscard]] std::vector<Step> EndedAmong(const wire::Open& open,
                                              const core::StagedStep& staged) const;
+  // A Next gets no step before it has been told.
+  [[nodiscard]] bool KnowsOfDoubt(const wire::Open& open, const core::StagedStep& staged) const;
   [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open,
                                           const core::StagedStep& staged) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;

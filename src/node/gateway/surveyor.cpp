@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "consensus/canvass.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/domains.h"
 #include "core/membership/membership.h"
@@ -84,6 +85,7 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, wire::Survey 
     if (all_in) break;
   }
   if (!has_quorum && accepted) PassOnConsent(*reports, *accepted);
+  if (has_quorum && accepted) PassOnConsentToMemory(*reports, *accepted);
   ClusterStatus status = Summarise(*reports, has_quorum);
   const bool all_sound = std::ranges::all_of(std::views::values(*reports), &wire::Report::sound) &&
                          state_.on_disk >= state_.rearranged_at;
@@ -93,6 +95,9 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, wire::Survey 
     auto woken = io::Sleep(self_.loop, kPauseInAWalk);
     co_await woken;
   }
+  if (has_quorum && !state_.withheld) NoteUnseenMemory(*reports, status);
+  if (has_quorum && !status.is_protected && status.host_exposure.empty())
+    status.host_exposure = WhyUnprotected(*reports, status);
   co_return status;
 }
 
@@ -111,10 +116,75 @@ std::set<NodeId> Surveyor::Unlisted() const {
 
 void Surveyor::PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted) {
   for (const auto& [node, report] : reports) {
-    if (report.missing.empty() || !std::ranges::includes(accepted.nodes, report.missing)) continue;
-    peers_.Send(node,
-                wire::Consent{report.incarnation, report.as_of, accepted.nodes, accepted.at_most});
+    // One that misses most nodes does not say which, so the names go to all.
+    const bool is_meant =
+        !report.missing.empty() && std::ranges::includes(accepted.nodes, report.missing);
+    if (!is_meant && accepted.gone.empty()) continue;
+    peers_.Send(node, wire::Consent{report.incarnation, report.as_of, accepted.nodes,
+                                    accepted.at_most, accepted.gone});
   }
+}
+
+// It names the node alone, and has no `as_of`, so it cannot pass for consent to a salvage.
+void Surveyor::PassOnConsentToMemory(const Reports& reports, const wire::AcceptLoss& accepted) {
+  if (accepted.at_most == LossAtStake::kNothing || !accepted.gone.empty()) return;
+  for (const auto& [node, report] : reports) {
+    if (report.awaits_memory && accepted.nodes.contains(node))
+      peers_.Send(node, wire::Consent{report.incarnation, 0, {node}});
+  }
+}
+
+void Surveyor::NoteUnseenMemory(const Reports& reports, ClusterStatus& status) {
+  std::set<NodeId> awaited;
+  for (const BufferStatus& step : status.buffers) {
+    for (const NodeId node : step.absent_nodes) {
+      if (step.stranded && reports.contains(node) && reports.at(node).awaits_memory)
+        awaited.insert(node);
+    }
+  }
+  if (awaited.empty()) return;
+  status.missing_nodes.assign(awaited.begin(), awaited.end());
+  status.loss_at_stake = LossAtStake::kStepsInMemory;
+  status.awaiting = fmt::format(
+      "the memory folders of {} are on other file systems than before, and some steps need them. "
+      "Give each container its earlier /dev/shm, or correct --memory-dir. If they are gone for "
+      "good, `sluice recover --accept-loss` gives up those steps",
+      consensus::NameNodes({awaited.begin(), awaited.end()}));
+}
+
+// Only what no node's line shows.
+std::string Surveyor::WhyUnprotected(const Reports& reports, const ClusterStatus& status) const {
+  for (const BufferStatus& step : status.buffers) {
+    if (step.state == BufferState::kLost && !IsOnlyKept(step)) {
+      return fmt::format("step {} of {} is lost, until it is released, aborted or rewound",
+                         step.step, Quoted(step.stream));
+    }
+  }
+  const auto shows_trouble = [](const NodeStatus& node) {
+    return node.state != NodeState::kDead &&
+           (!node.up || node.state != NodeState::kUp || !node.folder_trouble.empty());
+  };
+  if (std::ranges::any_of(status.nodes, shows_trouble)) return {};
+  if (state_.policy.parity == 0) return "the cluster has no parity";
+  for (const BufferStatus& step : status.buffers) {
+    for (const NodeId id : step.absent_nodes) {
+      if (!state_.nodes[id].dead && !state_.nodes[id].removed) continue;
+      return fmt::format(
+          "step {} of {} has a part on node {}, which is {}, and repair needs a host with room "
+          "outside its stripe; if this lasts, release the step or add a host",
+          step.step, Quoted(step.stream), id, StateName(state_.nodes[id].state()));
+    }
+  }
+  if (!QuorumOutlasts(reports, &core::Node::domain, core::LossesCovered(state_))) {
+    return fmt::format(
+        "too few of the ledger's voters would be left; if this lasts, start the nodes that are "
+        "dead, or add a host{}",
+        state_.by_racks ? " to the smallest rack" : "");
+  }
+  for (const auto& [id, report] : reports) {
+    if (!report.sound) return fmt::format("node {} is still checking or moving fragments", id);
+  }
+  return "the last change of nodes has yet to reach enough disks";
 }
 
 void Surveyor::AskTheRest(const Reports& reports, std::uint64_t survey) {

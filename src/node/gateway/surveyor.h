@@ -34,6 +34,10 @@ class Surveyor {
   // On a node with no ledger: the others, beyond the founders, that have called it.
   [[nodiscard]] std::set<NodeId> Unlisted() const;
   void PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted);
+  void PassOnConsentToMemory(const Reports& reports, const wire::AcceptLoss& accepted);
+  static void NoteUnseenMemory(const Reports& reports, ClusterStatus& status);
+  [[nodiscard]] std::string WhyUnprotected(const Reports& reports,
+                                           const ClusterStatus& status) const;
   void AskTheRest(const Reports& reports, std::uint64_t survey);
   // Returns whether all came in before `patience` had passed.
   io::Coroutine<bool> Await(const Reports& reports, Silences& silences, Duration patience);

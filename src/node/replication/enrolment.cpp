@@ -230,7 +230,7 @@ void Enrolment::CallOnStrays() {
   }
   if (state_.given_up.empty()) return;
   for (const core::Node& node : state_.nodes) {
-    if (node.dead && !node.removed && node.info.disk == core::kNoDisk) feed_.Greet(node.info.id);
+    if (node.dead && node.info.disk == core::kNoDisk) feed_.Greet(node.info.id);
   }
 }
 

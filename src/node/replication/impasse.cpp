@@ -98,9 +98,17 @@ bool Impasse::Accepts(const consensus::Lack& lack) const {
     return true;
   }
   const LossAtStake loss = AtStake(lack);
-  return loss != LossAtStake::kNothing && loss <= consent_.at_most &&
-         now - consented_at_ <= kConsentLasts &&
-         std::ranges::includes(consent_.nodes, lack.Nodes());
+  // Who names the nodes expects the complete steps to stay, and only a fence keeps those.
+  const bool is_covered = consent_.gone.empty()
+                              ? loss != LossAtStake::kNothing && loss <= consent_.at_most
+                              : lack.fences;
+  return is_covered && HasConsent() && std::ranges::includes(consent_.nodes, lack.Nodes());
+}
+
+bool Impasse::HasConsent() const { return self_.loop.Now() - consented_at_ <= kConsentLasts; }
+
+bool Impasse::AreGone(const std::set<NodeId>& silent) const {
+  return !silent.empty() && HasConsent() && std::ranges::includes(consent_.gone, silent);
 }
 
 std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting) const {
@@ -142,7 +150,8 @@ std::string Impasse::Describe(const consensus::Lack& lack, std::string awaiting)
   if (!nodes.empty()) awaiting += ". These run without their own folders: " + NameFolders(nodes);
   if (loss == LossAtStake::kNothing) {
     return awaiting +
-           ". They are more than the parity covers and may be serving, so they cannot be given up";
+           ". They are more than the parity covers and may be serving, so they cannot be given up "
+           "unless they are named";
   }
   return fmt::format("{}. `sluice recover --accept-loss` goes on without them, and gives up {}",
                      awaiting, InWords(loss));

@@ -26,12 +26,13 @@ class Impasse {
   void Receive(const wire::Consent& consent);
   void Receive(wire::Stalled stalled);
 
-  // What it costs to go on. Silent nodes in more domains than the parity covers are never given up,
-  // since they may be the voters, and serving.
+  // What it costs to go on. Silent nodes in more domains than the parity covers are given up only
+  // by name, since they may be the voters, and serving.
   [[nodiscard]] LossAtStake AtStake(const consensus::Lack& lack) const;
   // An operator's word covers the nodes and the loss that it names, while the command runs. Consent
   // in advance covers no silent node, and counts only unbroken time.
   [[nodiscard]] bool Accepts(const consensus::Lack& lack) const;
+  [[nodiscard]] bool AreGone(const std::set<NodeId>& silent) const;
 
   // For a salvage or a refounding, with what the member has to say of it.
   [[nodiscard]] std::string Describe(const consensus::Lack& lack, std::string awaiting) const;
@@ -42,6 +43,7 @@ class Impasse {
 
  private:
   [[nodiscard]] std::string HowToAccept(LossAtStake loss) const;
+  [[nodiscard]] bool HasConsent() const;
   void TellEveryNode(const std::string& awaiting);
 
   const Self& self_;

@@ -237,27 +237,35 @@ Bytes Replica::Salvage(std::span<const ByteView> unapplied, const consensus::Dis
                        const consensus::Lack& lack, LogIndex first_index) {
   core::NewEra next{first_index, NextEra(state().era, self_.loop.Random())};
   next.disks = IdsOf(state(), disks, lack.silent);
-  const bool loses_all = impasse_.AtStake(lack) == LossAtStake::kEveryStep;
+  next.keeps_in_doubt = lack.fences;
+  const bool founds_anew = lack.fences || impasse_.AtStake(lack) == LossAtStake::kEveryStep;
   for (const NodeId node : lack.disks) next.disks[node] = core::kNoDisk;
   const std::set<NodeId> forgetful = core::Forgetful(state(), next.disks);
-  next.vouched = !loses_all && core::DisksVouch(state(), forgetful);
+  next.vouched = !founds_anew && core::DisksVouch(state(), forgetful);
   next.tied = choice_.IsTied(disks);
-  if (loses_all) {
+  if (founds_anew) {
     next.era = EraAfterLeap(state().era, self_.loop.Random());
     next.accepted = {.founding = NewFounding(self_.loop.Random()), .silent = lack.silent};
     for (const NodeId node : lack.Nodes()) {
       next.accepted->stand_ins[node] = disks.contains(node) ? disks.at(node).id : core::kNoDisk;
     }
   }
-  core::Ledger copy = CopyWith(next.vouched ? std::span<const ByteView>() : unapplied);
+  const bool keeps_steps = next.vouched || next.keeps_in_doubt;
+  core::Ledger copy = CopyWith(keeps_steps ? std::span<const ByteView>() : unapplied);
   copy.EndMigration();
   const std::size_t known = copy.state().steps.size();
   copy.Salvage(next);
-  spdlog::error("the ledger's last entries are lost; of the {} steps that it knows, it {}", known,
-                next.vouched
-                    ? fmt::format("keeps the {} that were sent to flash", copy.state().steps.size())
-                    : fmt::format("keeps none, because nodes {} have lost their disks too",
-                                  fmt::join(next.accepted ? lack.disks : forgetful, ", ")));
+  const std::size_t kept = copy.state().steps.size();
+  std::string what = fmt::format("the {} that were sent to flash", kept);
+  if (next.keeps_in_doubt) {
+    what = fmt::format("the {} that are complete, in doubt, since nodes {} are gone", kept,
+                       fmt::join(lack.silent, ", "));
+  } else if (!next.vouched) {
+    what = fmt::format("none, because nodes {} have lost their disks too",
+                       fmt::join(next.accepted ? lack.disks : forgetful, ", "));
+  }
+  spdlog::error("the ledger's last entries are lost; of the {} steps that it knows, it keeps {}",
+                known, what);
   return copy.Snapshot();
 }
 

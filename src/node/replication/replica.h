@@ -63,6 +63,9 @@ class Replica final : public consensus::Host {
   [[nodiscard]] std::set<NodeId> MissingDisks(const consensus::Disks& disks,
                                               const std::set<NodeId>& silent) const override;
   [[nodiscard]] std::set<NodeId> MissingMemories(const consensus::Disks& disks) const override;
+  [[nodiscard]] bool AreGone(const std::set<NodeId>& silent) const override {
+    return impasse_.AreGone(silent);
+  }
   [[nodiscard]] bool Accepts(const consensus::Lack& lack) const override {
     return impasse_.Accepts(lack);
   }

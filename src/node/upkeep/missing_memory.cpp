@@ -16,6 +16,11 @@ MissingMemory::MissingMemory(const Self& self, const core::State& state, store::
   store_.SetUnseenThrough(Generation{std::numeric_limits<std::uint64_t>::max()});
 }
 
+void MissingMemory::Receive(const wire::Consent& consent) {
+  consented_ |= consent.incarnation == self_.info.incarnation && consent.as_of == 0 &&
+                consent.at_most == LossAtStake::kNothing && consent.nodes == std::set{self_.id()};
+}
+
 bool MissingMemory::MayBeNeeded() {
   if (state_.FindNode(self_.receipt()) == nullptr) return true;
   if (!newest_) newest_ = state_.last_generation;
@@ -31,7 +36,7 @@ bool MissingMemory::MayBeNeeded() {
 // A salvage has given up every node's memory.
 bool MissingMemory::IsGivenUp() const {
   const std::optional<Timeout>& patience = self_.cluster.accept_loss_after;
-  return (era_ != 0 && state_.era != era_) ||
+  return consented_ || (era_ != 0 && state_.era != era_) ||
          (patience && std::chrono::floor<Timeout>(self_.loop.Now() - since_) >= *patience);
 }
 

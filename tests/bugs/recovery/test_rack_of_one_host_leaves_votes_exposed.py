@@ -12,4 +12,5 @@ def test_rack_of_one_host_leaves_votes_exposed(lab: Lab, trigger: bool) -> None:
     cluster.await_status(lambda now: now["rack_protected"])
     cluster.wipe(0, 1)
     cluster.await_status(lambda now: all(node["state"] == "dead" for node in now["nodes"][:2]))
+    cluster.await_status(lambda now: now["protected"] or "smallest rack" in now["host_exposure"])
     expect(cluster.reaches(lambda now: now["protected"], 10), "a host's loss is not covered")

@@ -1,9 +1,8 @@
 """`status` says why the loss of a host is not covered, if no node's state shows it."""
 
-from lab import MIB, Lab, expect, noise, open_bug
+from lab import MIB, Lab, expect, noise
 
 
-@open_bug("wide_stripes_are_unprotected_without_reason")
 def test_wide_stripes_are_unprotected_without_reason(lab: Lab, trigger: bool) -> None:
     """A step has stripes of 3+1, and only three of five nodes stay."""
     cluster = lab.nodes(5)
@@ -17,5 +16,5 @@ def test_wide_stripes_are_unprotected_without_reason(lab: Lab, trigger: bool) ->
 
     if not trigger:
         cluster.await_protected()
-    explains = cluster.reaches(lambda now: now["protected"] or now["host_exposure"], 5)
+    explains = cluster.reaches(lambda now: now["protected"] or "add a host" in now["host_exposure"], 5)
     expect(explains, cluster.sluice("status").text)

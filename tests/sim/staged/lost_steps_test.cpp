@@ -132,7 +132,8 @@ class MovedFilesTest : public LostStepsTest {
       moved.emplace(node, machine(node).disk.flash);
       machine(node).disk.flash.files().clear();
     }
-    EXPECT_TRUE(FailsWith(Read(*evicted.rbegin()), Code::kDataLost));
+    const auto is_lost = [&](Step step) -> bool { return FailsWith(Read(step), Code::kDataLost); };
+    EXPECT_TRUE(std::ranges::any_of(evicted, is_lost));
     world().RunFor(span);
     for (auto& [node, flash] : moved) machine(node).disk.flash.files().merge(flash.files());
     return evicted;

@@ -84,6 +84,20 @@ TEST_P(UnseenMemoryTest, GivingItUpKeepsTheStepsOnFlash) {
   ExpectKept(evicted);
 }
 
+TEST_P(UnseenMemoryTest, ThatOfNodesWithNoVoteIsGivenUpOnlyByConsent) {
+  Start(7);
+  Must(Put(0));
+  Nodes others = All();
+  std::erase_if(others, [voters = Voters()](NodeId id) { return std::ranges::count(voters, id); });
+  Hide(others);
+  PowerUp();
+  ExpectToWaitFor(others);
+  EXPECT_TRUE(FailsWith(Read(0), Code::kUnavailable));
+  user().AcceptLoss();
+  EXPECT_TRUE(FailsWith(Read(0), Code::kDataLost));
+  EXPECT_TRUE(Ok(Put(1)));
+}
+
 TEST_P(UnseenMemoryTest, NoneIsAwaitedAfterAStopThatLeftNothingInIt) {
   Start(3);
   Must(Put(0));

@@ -1,0 +1,58 @@
+"""`sluice recover` names what is lost with nodes that never return, and goes on without them."""
+
+import re
+
+from lab import MIB, Lab, Nodes, expect, noise
+
+
+def advised_nodes(cluster: Nodes) -> tuple[str, str]:
+    advice = cluster.sluice("recover")
+    named = re.search(r"--accept-loss --gone ([0-9,]+)`", advice.text)
+    assert advice.code != 0 and named, advice.text
+    return named[1], advice.text
+
+
+def test_most_voters_are_gone_for_good(lab: Lab) -> None:
+    cluster = lab.nodes(7, init=["--data-fragments", "1"])
+    cluster.start_all()
+    for step in range(8):
+        cluster.put(step, noise(1000, step))
+    status = cluster.await_protected()
+    gone = [node["id"] for node in status["nodes"] if node["voter"]][:3]
+    cluster.wipe(*gone)
+    cluster.await_status(
+        lambda now: not now["quorum"] and sum(node["up"] for node in now["nodes"]) == 4
+    )
+
+    named, advice = advised_nodes(cluster)
+    assert set(map(str, gone)) <= set(named.split(",")) and "kept, but in doubt" in advice
+    assert cluster.sluice("recover", "--gone", named).code != 0
+    cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
+
+    assert cluster.status()["steps_in_doubt"] == 8
+    expect(all("in doubt" in cluster.get(step).text for step in (0, 7, 7)), "a step came untold")
+    cluster.sluice("forget").must()
+    outcomes = [cluster.get(step) for step in range(8)]
+    kept = [step for step in range(8) if outcomes[step].code == 0]
+    expect(kept and all(cluster.gives(step, noise(1000, step)) for step in kept), "none was kept")
+    assert all(outcome.code == 0 or "data_lost" in outcome.text for outcome in outcomes)
+    cluster.sluice("rewind", "s", 0).must()
+    cluster.put(0, b"again")
+    cluster.await_protected(4)
+
+
+def test_more_hosts_are_gone_than_the_parity_covers(lab: Lab) -> None:
+    cluster = lab.nodes(7)
+    cluster.start_all()
+    cluster.put(0, noise(12 * MIB, 0))
+    gone = [node["id"] for node in cluster.await_protected()["nodes"] if not node["voter"]]
+    cluster.wipe(*gone)
+    cluster.await_status(lambda now: now["quorum"] and now["buffers"][0]["stranded"])
+
+    named, advice = advised_nodes(cluster)
+    assert "in part: 0 of 's'" in advice and "in doubt" not in advice
+    assert "answers" in cluster.sluice("recover", "--accept-loss", "--gone", f"{named},0").text
+    cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
+    expect("data_lost" in cluster.get(0).text, "the reader still waits")
+    cluster.put(1, b"on")
+    assert cluster.gives(1, b"on")

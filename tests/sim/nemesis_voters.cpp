@@ -1,0 +1,69 @@
+// The fault after which only an operator's word lets the cluster go on.
+#include "sim/nemesis.h"
+
+namespace sluice::sim {
+
+// Often after they have committed for a while on their own.
+Script Nemesis::LoseVotersForGood() {
+  if (draining_ || !MayAddMachine() || std::exchange(changing_a_stream_, true)) co_return {};
+  draining_ = true;
+  Victims victims;
+  co_await ChooseMostVoters(victims);
+  if (!plan_.racks.empty() && rng_.Percent(30)) {
+    for (Machine* neighbour : InRackOf(*victims.front())) {
+      if (std::ranges::count(victims, neighbour) == 0) victims.push_back(neighbour);
+    }
+  }
+  Victims survivors = Present();
+  std::erase_if(survivors, [&](Machine* one) { return std::ranges::count(victims, one) > 0; });
+  const auto is_listed = [&](const Machine* one) {
+    return one->node && cluster_.file().Contacts().contains(one->id);
+  };
+  if (std::ranges::any_of(survivors, is_listed) && AllKnowEveryStream()) {
+    if (rng_.Percent(60)) {
+      for (const Machine* other : survivors) world_.network().Isolate(other->address);
+      co_await io::Sleep(loop_, rng_.Between(0s, 2s));
+    }
+    co_await GoOnWithout(victims);
+  }
+  draining_ = changing_a_stream_ = false;
+  co_return {};
+}
+
+Script Nemesis::GoOnWithout(Victims victims) {
+  report_.Count("fault: most voters are gone for good");
+  checker_.AllowLoss();
+  checker_.AllowSalvage(true);
+  checker_.AllowAcceptedLoss(true);
+  std::set<std::uint32_t> gone;
+  for (Machine* machine : victims) {
+    Stop(*machine, rng_.Percent(50));
+    ++machine->data_losses;
+    machine->gone = true;
+    gone.insert(machine->id);
+  }
+  world_.network().Heal();
+  co_await AWhile();
+  checker_.ExpectCompleteStepsToStay();
+  co_await operator_.GoOnWithout(gone);
+  std::vector<NodeId> replacements;
+  for (const NodeId id : gone) {
+    Machine& replacement = cluster_.Add(std::string(cluster_.machines()[id].host));
+    replacement.rack = cluster_.machines()[id].rack;
+    cluster_.Start(replacement);
+    replacements.push_back(replacement.id);
+  }
+  auto replacement = replacements.begin();
+  for (const NodeId id : gone) {
+    co_await operator_.AwaitUp(*replacement);
+    cluster_.ListInstead(cluster_.machines()[id], cluster_.machines()[*replacement++]);
+  }
+  // Lost steps keep the cluster unprotected, and their consumers may have finished.
+  for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);
+  co_await operator_.AwaitProtection();
+  checker_.AllowAcceptedLoss(false);
+  checker_.AllowSalvage(false);
+  co_return {};
+}
+
+}  // namespace sluice::sim
