@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <cstdio>
 #include <map>
 
 #include "base/text.h"
@@ -102,15 +103,24 @@ class Recover {
     if (!before) return Fail(before.error());
     if (!gone_.empty()) return GoOnWithoutNodes(*client, *before);
     const std::vector<NodeId> silent = AwaitedSilentNodes(*before);
+    const auto advise = [&](Error error) {
+      if (silent.empty()) return error;
+      fmt::print(
+          "Silent: {}. If that is for good, `sluice recover --accept-loss --gone {}` goes on at "
+          "this cost.\n{}",
+          launch::NameNodes(silent), fmt::join(silent, ","), Cost(*before));
+      std::fflush(stdout);
+      return error;
+    };
     if (before->has_quorum && before->missing_nodes.empty()) {
-      if (!silent.empty()) return Fail(Code::kUnavailable, "{}", WayOn(*before, silent));
+      if (!silent.empty()) {
+        return Fail(
+            advise({Code::kUnavailable,
+                    "some steps wait for silent nodes; start those, or name them with --gone"}));
+      }
       fmt::print("The cluster waits for nothing, so nothing was given up\n");
       return {};
     }
-    const auto advise = [&](Error error) {
-      if (!silent.empty()) error.message += ".\n" + WayOn(*before, silent);
-      return error;
-    };
     if (!accepts_loss_) return Fail(advise({Code::kUnavailable, before->awaiting}));
     return client->AcceptLoss(connection_.Remaining())
         .map_error(advise)
@@ -119,15 +129,6 @@ class Recover {
   }
 
  private:
-  static std::string WayOn(const ClusterStatus& status, const std::vector<NodeId>& silent) {
-    return fmt::format(
-        "{} for {}. If what is silent is gone for good, `sluice recover --accept-loss --gone {}` "
-        "goes on at this cost:\n{}"
-        "Nothing has been given up",
-        status.has_quorum ? "Some steps wait" : "The cluster waits", launch::NameNodes(silent),
-        fmt::join(silent, ","), Cost(status));
-  }
-
   [[nodiscard]] Status GoOnWithoutNodes(const Client& client, const ClusterStatus& before) const {
     const auto is_listed = [&](std::uint32_t id) {
       return std::ranges::count(before.nodes, id, &NodeStatus::id) > 0;
