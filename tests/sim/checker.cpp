@@ -274,7 +274,9 @@ void Checker::Advance(const core::State& state) {
     const StepName name = NameOf(recorded);
     const core::StagedStep& staged =
         steps_.emplace(name, WithCatalog(state, recorded)).first->second;
-    if (staged.flash.needs_left_copies()) rescued_.insert(generation);
+    // With one host left, the nodes are the domains until there are three again.
+    const bool is_of_one_host = state.doubted_before != 0 && !state.domains_are_hosts;
+    if (staged.flash.needs_left_copies() || is_of_one_host) rescued_.insert(generation);
     for (const core::PlacementView placement : staged.contents.placements)
       CheckStriping(staged, placement);
     // A salvaged state follows from some copy on disk, and not from the one that was seen last.
@@ -352,13 +354,17 @@ void Checker::CheckEviction(const core::StagedStep& before, const core::StagedSt
 void Checker::CheckStriping(const core::StagedStep& staged, const core::PlacementView& placement) {
   const Striping& striping = placement.striping;
   bool sound = striping.parity == plan_.policy.parity;
+  // Nodes that were given up together are replaced only afterwards, so their hosts are free.
+  const auto is_given_up = [&](NodeId node) {
+    return cluster_.machines()[node].gone && history_.in_doubt.contains(NameOf(staged));
+  };
   for (std::size_t fragment = 0; sound && fragment < striping.fragments(); ++fragment) {
     const NodeId node = placement.nodes[fragment];
     sound = (node == kNoNode) == (striping.Span(fragment) == 0);
-    if (node == kNoNode || rescued_.contains(staged.generation)) continue;
+    if (node == kNoNode || rescued_.contains(staged.generation) || is_given_up(node)) continue;
     for (std::size_t other = fragment - fragment % striping.width(); other < fragment; ++other) {
       const NodeId neighbour = placement.nodes[other];
-      sound = sound && (neighbour == kNoNode ||
+      sound = sound && (neighbour == kNoNode || is_given_up(neighbour) ||
                         cluster_.machines()[neighbour].host != cluster_.machines()[node].host);
     }
   }

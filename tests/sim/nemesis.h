@@ -84,6 +84,7 @@ class Nemesis {
   Script LoseLedger();
   [[nodiscard]] bool AllKnowEveryStream() const;
   Script LoseVotersForGood();
+  Script AbortStepsThatDoNotOpen(const StreamPlan& stream);
   Script GoOnWithout(Victims victims);
   Script WipeVoters(Victims victims);
   Script ChooseMostVoters(Victims& victims);

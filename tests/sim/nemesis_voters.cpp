@@ -1,4 +1,6 @@
 // The fault after which only an operator's word lets the cluster go on.
+#include "core/catalogs/catalog_rules.h"
+#include "core/ledger.h"
 #include "sim/nemesis.h"
 
 namespace sluice::sim {
@@ -27,6 +29,25 @@ Script Nemesis::LoseVotersForGood() {
     co_await GoOnWithout(victims);
   }
   draining_ = changing_a_stream_ = false;
+  co_return {};
+}
+
+// The simulated readers would ask for them for ever.
+Script Nemesis::AbortStepsThatDoNotOpen(const StreamPlan& stream) {
+  std::set<Step> doomed;
+  for (const Machine* machine : Present()) {
+    if (!machine->node || machine->node->ledger().state().era != checker_.era()) continue;
+    const core::State& state = machine->node->ledger().state();
+    for (const auto& [generation, staged] : state.steps) {
+      if (staged.stream == stream.name && core::CatalogIsLost(state, staged))
+        doomed.insert(staged.step);
+    }
+  }
+  for (const Step step : doomed) {
+    report_.Count("reached: a catalog went with the voters");
+    history_.Of(stream, step, history_.EpochOf(stream.name)).aborting = true;
+    co_await operator_.Abort(stream.name, step);
+  }
   co_return {};
 }
 
@@ -59,7 +80,10 @@ Script Nemesis::GoOnWithout(Victims victims) {
     cluster_.ListInstead(cluster_.machines()[id], cluster_.machines()[*replacement++]);
   }
   // Lost steps keep the cluster unprotected, and their consumers may have finished.
-  for (const StreamPlan& stream : plan_.streams) co_await RestartFromCheckpoint(stream);
+  for (const StreamPlan& stream : plan_.streams) {
+    co_await AbortStepsThatDoNotOpen(stream);
+    co_await RestartFromCheckpoint(stream);
+  }
   co_await operator_.AwaitProtection();
   checker_.AllowAcceptedLoss(false);
   checker_.AllowSalvage(false);

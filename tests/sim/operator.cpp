@@ -8,6 +8,7 @@ constexpr Timeout kPatience = 5s;
 
 std::string Summary(const ClusterStatus& status) {
   std::string text = status.has_quorum ? "quorum" : status.awaiting;
+  if (!status.host_exposure.empty()) text += "; " + status.host_exposure;
   for (const NodeStatus& node : status.nodes) {
     text += fmt::format("; n{} {}{}{}", node.id, StateName(node.state), node.up ? "" : " silent",
                         node.leader  ? " leader"

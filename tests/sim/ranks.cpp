@@ -473,6 +473,7 @@ Script Consumer::Read(StepPtr open) {
     // A handle from before a salvage may be told so of a kept step that has been ended since.
     const History& history = stage().history;
     const StepName name = NameOf(step);
+    if (history.in_doubt.contains(name) && epoch() < history.in_doubt.at(name)) co_return {};
     HistoryOf(step).reported_lost |=
         !history.BeforeSalvage(name.stream, name.epoch) || !history.MayBeGone(name);
     co_return {};

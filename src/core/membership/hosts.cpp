@@ -115,10 +115,10 @@ void ChooseFirstDomains(State& state) { NumberDomains(state, LiveHosts(state) >=
 void ReviewDomains(State& state) {
   if (state.domains_are_hosts ? HasTooFewHosts(state) : LiveHosts(state) >= kMinHostDomains) {
     // Between two runs there is no window to go by.
-    const std::int64_t half_the_room = TotalRoom(state) / 2;
+    const std::int64_t room = TotalRoom(state);
     ChangeDomainsIf(state, [&] {
-      return !state.domains_are_hosts ||
-             (TotalRoom(state) > half_the_room && HoldsAllWindows(state));
+      return !state.domains_are_hosts || TotalRoom(state) >= room ||
+             (TotalRoom(state) > room / 2 && HoldsAllWindows(state));
     });
   }
 }

@@ -278,9 +278,16 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Observe& obse
 
 Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Locate& locate) const {
   const wire::Pin& pin = locate.pin;
-  return SearchStream(
-      state_, locate.stream, locate.epoch, locate.life, pin.step, [&](const auto& stream) {
-        return core::StepToRead(state_, locate.stream, stream, pin.step, pin.consumer);
+  return SearchStream(state_, locate.stream, locate.epoch, locate.life, pin.step,
+                      [&](const auto& stream) {
+                        return core::StepToRead(state_, locate.stream, stream, pin.step,
+                                                pin.consumer);
+                      })
+      .map_error([&](Error error) {
+        const core::Stream* const stream = state_.FindStream(locate.stream);
+        if (error.code == Code::kDataLost && stream != nullptr)
+          MentionDoubt(state_, *stream, error);
+        return error;
       });
 }
 

@@ -30,14 +30,14 @@ def test_most_voters_are_gone_for_good(lab: Lab) -> None:
     cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
 
     assert cluster.status()["steps_in_doubt"] == 8
-    expect(all("in doubt" in cluster.get(step).text for step in (0, 7, 7)), "a step came untold")
+    expect(all("in doubt" in cluster.get(step).err for step in (0, 7, 7)), "a step came untold")
     cluster.sluice("forget").must()
     outcomes = [cluster.get(step) for step in range(8)]
     kept = [step for step in range(8) if outcomes[step].code == 0]
     expect(kept and all(cluster.gives(step, noise(1000, step)) for step in kept), "none was kept")
-    assert all(outcome.code == 0 or "data_lost" in outcome.text for outcome in outcomes)
+    assert all(outcome.code == 0 or "is lost" in outcome.err for outcome in outcomes)
     cluster.sluice("rewind", "s", 0).must()
-    cluster.put(0, b"again")
+    cluster.put(0, b"on", stream="next")
     cluster.await_protected(4)
 
 
@@ -51,8 +51,8 @@ def test_more_hosts_are_gone_than_the_parity_covers(lab: Lab) -> None:
 
     named, advice = advised_nodes(cluster)
     assert "in part: 0 of 's'" in advice and "in doubt" not in advice
-    assert "answers" in cluster.sluice("recover", "--accept-loss", "--gone", f"{named},0").text
+    assert "answers" in cluster.sluice("recover", "--accept-loss", "--gone", f"{named},0").err
     cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
-    expect("data_lost" in cluster.get(0).text, "the reader still waits")
+    expect("is lost" in cluster.get(0).err, "the reader still waits")
     cluster.put(1, b"on")
     assert cluster.gives(1, b"on")
