@@ -274,9 +274,7 @@ void Checker::Advance(const core::State& state) {
     const StepName name = NameOf(recorded);
     const core::StagedStep& staged =
         steps_.emplace(name, WithCatalog(state, recorded)).first->second;
-    // With one host left, the nodes are the domains until there are three again.
-    const bool is_of_one_host = state.doubted_before != 0 && !state.domains_are_hosts;
-    if (staged.flash.needs_left_copies() || is_of_one_host) rescued_.insert(generation);
+    if (staged.flash.needs_left_copies()) rescued_.insert(generation);
     for (const core::PlacementView placement : staged.contents.placements)
       CheckStriping(staged, placement);
     // A salvaged state follows from some copy on disk, and not from the one that was seen last.

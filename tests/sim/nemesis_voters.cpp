@@ -21,7 +21,13 @@ Script Nemesis::LoseVotersForGood() {
   const auto is_listed = [&](const Machine* one) {
     return one->node && cluster_.file().Contacts().contains(one->id);
   };
-  if (std::ranges::any_of(survivors, is_listed) && AllKnowEveryStream()) {
+  // One host's nodes become the domains, and with full windows may stay so: see
+  // journal/gone-for-good.md.
+  const bool keeps_domains =
+      plan_.nodes_per_host == 1 || std::ranges::any_of(survivors, [&](const Machine* one) {
+        return one->host != survivors.front()->host;
+      });
+  if (keeps_domains && std::ranges::any_of(survivors, is_listed) && AllKnowEveryStream()) {
     if (rng_.Percent(60)) {
       for (const Machine* other : survivors) world_.network().Isolate(other->address);
       co_await io::Sleep(loop_, rng_.Between(0s, 2s));

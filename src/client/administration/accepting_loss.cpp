@@ -18,12 +18,12 @@ Status CheckAreSilent(const ClusterStatus& status, const std::set<std::uint32_t>
 }
 
 std::set<NodeId> AlsoSilent(const ClusterStatus& status, const std::set<std::uint32_t>& gone) {
-  std::set<NodeId> silent(status.missing_nodes.begin(), status.missing_nodes.end());
+  std::set<NodeId> silent;
   for (const NodeStatus& node : status.nodes) {
-    if (!node.up && node.state != NodeState::kDead) silent.insert(node.id);
-    if (node.up) silent.erase(node.id);
+    const bool is_awaited =
+        node.state != NodeState::kDead || std::ranges::count(status.missing_nodes, node.id) > 0;
+    if (!node.up && is_awaited && !gone.contains(node.id)) silent.insert(node.id);
   }
-  std::erase_if(silent, [&](NodeId node) { return gone.contains(node); });
   return silent;
 }
 
