@@ -23,7 +23,7 @@ other tools. A name is that of a test in `tests/bugs`.
 | `down` on a parent folder exits with 0 | Fixed | Tried: it exits with 1, and names a cluster's folder |
 | A second `down` by 0.2.0 names the machine '' | Ruled out | Tried twice on a running cluster of today's: both refuse in the same words, which name no machine, and the step stays |
 | With one of three nodes dead, an upgrade in place has no leader | No fault of the upgrade, and no loss | Tried: 0.4.0 waits just so if it is restarted itself, since [restarted voters of three need the third](../docs/recovery.md). `status` says to start that, with or without data. Either way every step came back |
-| `remove` down to three nodes leaves wide stripes unprotected, with no reason | Open, with no loss | [wide_stripes_are_unprotected_without_reason](bugs/wide_stripes_are_unprotected_without_reason.md). With a stripe of 4+1 on six nodes, `remove` refused a third node that the step needed |
+| `remove` down to three nodes leaves wide stripes unprotected, with no reason | Since fixed | [wide_stripes_are_unprotected_without_reason](bugs/wide_stripes_are_unprotected_without_reason.md). With a stripe of 4+1 on six nodes, `remove` refused a third node that the step needed |
 | A backup folder never loses its freed steps | A limit | A restore needs them: see [restores with gaps](restores-with-gaps.md). A new folder starts empty |
 | Release 0.4.0's `import --restore` rewinds today's nodes, and then fails | Fixed | `earlier_import_rewinds_and_fails` |
 | `Loss::dropped` and `was_closed` have no rule of migration | No silent loss, but a wrong exit code. Open | [restore_of_earlier_salvage_claims_success](bugs/restore_of_earlier_salvage_claims_success.md) |

@@ -17,6 +17,8 @@ a release. So a step that the others hold whole may have been released, and a re
 | Trust a leader that survived | Only if each election first reached the disks, so releases would wait for a disk after every election. It helps in two cases of five |
 | Have a release wait until some of the step's holders have applied it | Built, and [left out](bugs/k07_reboot_drops_surviving_steps.md): it stalls releases under lesser faults. It saves only steps of a few stripes: with 3 of 64 hosts lost, one 8+1 stripe in 20 is gone anyway |
 
+An operator who names the voters as [gone for good](gone-for-good.md) does get those steps, with every reader told of the doubt.
+
 ## A stream that nobody knows
 
 `new_stream_called_lost` and `newest_stream_lost_whole`. The disks that are left are the same whether all hosts lost power together, or these first,

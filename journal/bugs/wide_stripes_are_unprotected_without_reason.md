@@ -1,6 +1,6 @@
 # wide_stripes_are_unprotected_without_reason
 
-**Open.** Nothing is lost, and the cluster is rightly called unprotected.
+**Fixed.** Nothing was lost, and the cluster was rightly called unprotected.
 
 **Found by** a model, trying [a lead](../leads-backup.md).
 
@@ -10,7 +10,7 @@ protected", and "Stripes are 2+1". It names neither the step nor a cure, and `ho
 **Cause.** Three hosts cannot take a stripe's four fragments, so the fourth is never rebuilt. `src/node/absences.cpp` names a step that lacks more than
 its parity, or has two parts on one host. This step does neither.
 
-**What would fix it.** `status` could name the oldest step that is wider than the domains that stay, and say to release it or add a host. That was not
-tried.
+**Fix.** Whenever a cluster with a quorum is unprotected and no node's line shows why, `host_exposure` gives the first reason that applies: a lost step,
+a part on a dead or removed node, too few voters, a node that is still checking or moving fragments, or a change that has yet to reach the disks.
 
-**Test.** `test_wide_stripes_are_unprotected_without_reason`, which is expected to fail.
+**Test.** `test_wide_stripes_are_unprotected_without_reason`.
