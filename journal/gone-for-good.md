@@ -1,0 +1,50 @@
+# Going on without nodes that are gone for good
+
+**Problem.** In a trial of 0.5.0, three of five voters went off and never returned. `recover --accept-loss` and `remove` were both refused, since silent
+voters may be serving. The only way on was to start empty nodes with their ids, which gave up every step, also those that the survivors held whole. With a
+quorum but two hosts gone, readers got `unavailable` until someone thought of `remove --discard`, and the model stopped behind them after 5 s.
+
+**Choice.** The operator names the nodes: `sluice recover --accept-loss --gone 0,1,2`. [No survivor can know](what-no-survivor-knows.md) that they are gone,
+so it is told. The rest is built from parts that were there.
+
+| Need | Part |
+|---|---|
+| Go on with a minority | A salvage, in which silent nodes that are all named need not be fewer than those that answer. Every other living node must still grant it |
+| Fence the lost voters | The new founding of an [accepted loss](missing-disks.md). Its indices leap past theirs, and its leader keeps calling them. One that hears it leaves its group, finds itself removed, and exits |
+| Keep whole steps | The rule for a ledger that was put back: complete steps stay, and the stream is in doubt from its first step that was not freed |
+| Make gets say `data_lost` | `Remove`, by the client, once there is a quorum. So a cluster that never lost its quorum takes the same command, and has nothing in doubt |
+
+## Nobody gets such a step untold
+
+Earlier tries kept steps and [gave released ones twice](bugs/k07_reboot_drops_surviving_steps.md). These steps may come twice too. The difference is that the reader
+hears so first. `Next` already reported a loss once for each consumer, and the loss now begins at or below the first kept step. But an open by number and an observer
+never asked. The ledger has no name for an observer, so the answer carries the doubt, and each handle fails once. `sluice forget` ends that, but not the consumers' news.
+
+| Option | Why not |
+|---|---|
+| Let plain `--accept-loss` do it | A script that runs it at a bad moment would split a cluster that is only partitioned. Three tests demand that it does not |
+| Keep steps on flash without doubt | Their ends wait for two disks, and both may be gone |
+| Apply the survivors' uncommitted entries | A deposed leader's may be of another history. They would save the last step at most |
+| Refuse opens by number until a `Next` | A program that never calls `Next` would take kept steps for lost |
+| Keep returning voters apart, with their data | They would go on serving a second history, to any client that found them first |
+
+A partition can still leave two histories while it lasts. Nothing can stop that but the operator's word being true. When it heals, the lost voters' side ends, its
+clients get `data_lost`, and so do the consumers of a stream that only it knew.
+
+## What the simulator found
+
+`sluice_sim --lost-voters` destroys most or all voters, at times with a rack, and in 60% of cases after they have committed alone for up to 2 s. The checker demands
+each step that was complete on any survivor, and that a consumer has been told before it opens one. The first 40 seeds kept 29 steps, of which 3 had been ended.
+
+| Finding | Outcome |
+|---|---|
+| With one host left the nodes became the domains. Changing back needed room for every window, though with one node a host it changes nothing. 8 of the first 224 seeds stayed unprotected | It changes back whenever that costs no room |
+| The same with two nodes a host, where it does cost room. 5 of 1,000 | Open, and in the known issues. `status` gives the reason. The fault now spares a second host in such clusters |
+| A node that had joined in the lost entries answered, but was not in the survivors' list, so the command called it silent. 1 of 1,000 | Only listed nodes are called silent |
+| A step's catalog went with the voters, and the simulated readers asked for it for ever | The error says to release it. The simulated operator aborts it |
+| An old handle's get said only that a kept step was lost | It adds that the steps can be read, in doubt |
+| The command took 11 s, since it asked three nodes for the status first, and each waited for the silent | It asks one |
+
+## Not built
+
+The partial fix for rebooted voters, in which holders note a consumer's first get, was not tried. A salvage with no operator still keeps no step in memory.
