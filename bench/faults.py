@@ -79,7 +79,9 @@ def calm_stalls(bench: str, sizes_kib: list[int]) -> dict[str, Any]:
     for kib in sizes_kib:
         Path("workload.json").write_text(json.dumps(workload(min(300, 32768 // kib), kib << 10)))
         for ranks in (1, RANKS):
-            report = json.loads(sh(f"{bench} --ranks-per-process {ranks} --ranks-per-client {ranks}"))
+            report = json.loads(
+                sh(f"{bench} --ranks-per-process {ranks} --ranks-per-client {ranks}")
+            )
             stalls[f"{kib} KiB, {ranks} to a client"] = report["stall_ms"]
     return stalls
 

@@ -8,7 +8,8 @@ from lab import MIB, Lab, Nodes, expect, noise
 def advised_nodes(cluster: Nodes) -> tuple[str, str]:
     advice = cluster.sluice("recover")
     named = re.search(r"--accept-loss --gone ([0-9,]+)`", advice.text)
-    assert advice.code != 0 and named, advice.text
+    assert advice.code != 0
+    assert named, advice
     return named[1], advice.text
 
 
@@ -25,7 +26,8 @@ def test_most_voters_are_gone_for_good(lab: Lab) -> None:
     )
 
     named, advice = advised_nodes(cluster)
-    assert set(map(str, gone)) <= set(named.split(",")) and "kept, but in doubt" in advice
+    assert set(map(str, gone)) <= set(named.split(","))
+    assert "kept, but in doubt" in advice
     assert cluster.sluice("recover", "--gone", named).code != 0
     cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
 
@@ -50,7 +52,8 @@ def test_more_hosts_are_gone_than_the_parity_covers(lab: Lab) -> None:
     cluster.await_status(lambda now: now["quorum"] and now["buffers"][0]["stranded"])
 
     named, advice = advised_nodes(cluster)
-    assert "in part: 0 of 's'" in advice and "in doubt" not in advice
+    assert "in part: 0 of 's'" in advice
+    assert "in doubt" not in advice
     assert "answers" in cluster.sluice("recover", "--accept-loss", "--gone", f"{named},0").err
     cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
     expect("is lost" in cluster.get(0).err, "the reader still waits")

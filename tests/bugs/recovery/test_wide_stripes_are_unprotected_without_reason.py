@@ -16,5 +16,7 @@ def test_wide_stripes_are_unprotected_without_reason(lab: Lab, trigger: bool) ->
 
     if not trigger:
         cluster.await_protected()
-    explains = cluster.reaches(lambda now: now["protected"] or "add a host" in now["host_exposure"], 5)
+    explains = cluster.reaches(
+        lambda now: now["protected"] or "add a host" in now["host_exposure"], 5
+    )
     expect(explains, cluster.sluice("status").text)
