@@ -84,6 +84,20 @@ Large puts and repair cost nothing. But a put of 256 KiB is 4+2 where it was 4+1
 messages then cost `lockstep` 16%. The slowest steps are 7 to 19% slower either way. The 16 KiB puts did not fill the link, and three copies for two would show if they did.
 So two hosts of 24 still cost steps with default settings. Measure again once small puts share their stripes, which removes the first cause.
 
+**A second try settled nothing.** [A script](trials/two-parities.sh) times puts from one rank to a client and from eight, but has had no quiet machine. Under a load of 106 to 286
+on 32 cores, two runs of 8+1 differed by up to 76% in their medians, so no figure from it counts. What follows is arithmetic. A batch is striped as one put, so from 1 MiB
+it takes the same bytes either way. A lone put does not gain:
+
+| A put or batch of | 8+1 sends | 16+2 sends | More bytes |
+|---|---|---|--:|
+| Under 128 KiB | 1+1 | 1+2 | 50% |
+| 128 KiB | 2+1 | 2+2 | 33% |
+| 256 KiB | 4+1 | 4+2 | 20% |
+| 512 KiB | 8+1 | 8+2 | 11% |
+
+No other cut avoids that. A code that outlasts two hosts in the bytes of k+1 needs 2k+2 fragments, and so twice the messages, which is what cost `lockstep` 16%.
+So the default can change only once small puts of different processes share stripes too.
+
 ## Voters
 
 Named racks break ties between hosts. With no names, the fifths of the list of hosts stand in for racks: 0, 5, 10, 15 and 20 of 24. With `--survive rack` the racks are
