@@ -22,7 +22,5 @@ Each fix was given to a model that had not written it, for about half an hour. W
 
 None of these has a test yet.
 
-- **A leg of netCDF tiles can reuse an earlier leg's decision on where to start** (`bindings/netcdf/layer/outlet.cpp`). This was run. In one launch, three tiles write times 0 and 1, the stream is rewound to 0, four tiles write them again, and three tiles write 2 and 3.
-  The last leg starts at step 0, and is refused for other values. The steps survive, but by reading their notes are dropped, so no later leg can continue the stream. The decision's folder should be named after the stream's attempt too.
 - **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. `HeldThread.StillCostsTheLeaseIfItIsTheKeeper` shows it every time, and fails once it is mended.
 - The simulator's seeds 42079604 and 42062111 no longer show their bugs, which are still open.

@@ -80,8 +80,30 @@ still matched its own files in all six streams of tiles.
 | A program ignores the refusal of a group or a string variable | The launch succeeded without those values. Now it fails |
 | A process's next dated tiles leave a fixed variable unwritten | Their steps had the last file's values, which the writer keeps. Now they are refused |
 | A launch's second leg has more tiles | The new tiles took the first leg's decision. Now legs are counted for each number of tiles |
-| An exception in Python, in the middle of a record | The interpreter closes the file, so the record is delivered with holes, as the real file would have it. The manual says so |
+| An exception in Python, in the middle of a record | The interpreter closes the file, so the record was delivered with holes. See below |
 | A node and then the model are killed, around a sync; a full cluster; an export and import between legs; a rewind by hand; a new cluster with and without the notes; two folders with one archive; PnetCDF's independent mode | Right, or refused with nothing discarded |
+
+## Six wrong answers
+
+Python closes a file while an exception passes, and again as it shuts down, so the close completed half a record.
+
+| Design | Finding |
+|---|---|
+| Hold every unfinished record until the process exits with 0 | A model that closes its file and is killed an hour later would lose a record that `nc_close` had confirmed |
+| Hold it if it has less than the record before | A guess, and wrong for a variable that comes every tenth time |
+| Drop it if Python is handling an exception | `sys.exit(0)` in a `with` block is one, and so is one that is caught |
+| Ask Python whether it may be failing, and then let the exit code decide | **Chosen.** The record is put without a seal. The next open of a file, or exit code 0, seals it |
+
+The process's own exit code decides, since a script may ignore it. A program in C that closes its file and then exits with 1
+has completed the record by its own call.
+
+| Wrong answer | Now |
+|---|---|
+| After a rewind, a leg of tiles took an earlier leg's start | A decision holds only in the attempt that it left. Naming its folder after the attempt would not do, since the deciding tile itself may rewind |
+| Holes in shared text of over 1 KiB were NUL | Rank 0 gathers the written runs, and fills the rest, if such a variable is not whole |
+| The edges beside an FMS tile of land were missing | The first tile to ask gives each stretch and corner, which costs it eight folders once. Waiting to learn all tiles would hang a process that writes them in turn. The two copies are not compared |
+| A refusal on a rank other than 0 left exit code 0 | Every rank reports its failures |
+| A kept file that had been replaced rewound the stream | The stub has a digest of its length and ends, or its inode after a crash. A time of change would refuse a file that was only touched |
 
 ## Files that ranks share
 
@@ -134,3 +156,18 @@ c6ac4820 then ran the ocean's temperatures three times on [a quiet machine](cost
 Without a sync the stall is one copy of the record. With one it is that copy and then the put, which should be 1.1 to 1.15 of
 the put alone. We saw 0.9 and 1.4 under load, and 1.38, 1.16 and 1.28 on the quiet machine. Sending each variable as it becomes whole would hide the
 copy, but a record may be overwritten until it is complete. A rank that wrote records of 32 MiB grew by 2.2 of them.
+
+`bench/netcdf_link.sh` puts the model behind a capped link, with eight nodes beyond it. No network file system was
+tried. A synced file is stood for by less than it needs: its bytes cross the link once, and nothing is written.
+
+| Link and load | Field | Own put | The layer, synced | The bytes alone | Ratio | Goal |
+|---|---|---|---|---|---|---|
+| 1 Gbit/s, about 80 | Ocean, with land, 19 MB | 66 | 68 (68 to 69) | 154 | 0.44 | 0.5 |
+| | Air, 5 MB | 24 | 24 (23 to 27) | 36 | 0.65 | 0.65 |
+| 1 Gbit/s, over 100 | Ocean | 78 | 73 (71 to 76) | 154 | 0.48 | 0.5 |
+| | Air | 27 | 34 (28 to 59) | 37 | 0.93 | 0.65 |
+| 5 Gbit/s, over 100 | Ocean | 83 | 117 (81 to 123) | 50 | 2.3 | 0.5 |
+| | Air | 20 | 29 (25 to 53) | 13 | 2.1 | 0.65 |
+
+At 5 Gbit/s even the bare bytes took 1.6 times the link's time, and the own put was no faster than at 1 Gbit/s. So those rows
+show a machine that was short of cores, and need a quiet one.
