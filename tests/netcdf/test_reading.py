@@ -2,6 +2,7 @@
 
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import netCDF4
 import numpy as np
@@ -25,7 +26,7 @@ def refused(*command: object) -> str:
     return ended.stderr
 
 
-def values_of(path: str, name: str) -> list[object]:
+def values_of(path: str, name: str) -> list[Any]:
     with netCDF4.Dataset(path) as file:
         return list(file[name][...].tolist())
 

@@ -1,5 +1,7 @@
 #include "layer/unwinding.h"
 
+#include <initializer_list>
+
 #include "layer/symbols.h"
 
 namespace sluice::netcdf {
