@@ -173,3 +173,23 @@ def test_a_worker_releases_only_what_its_tool_has_done(client: sluice.Client) ->
     for step in range(3):
         assert np.ravel(values_of(f"{step}/twice.nc", "u")).tolist() == [2 * step + 2] * 40
     assert not list(Path(".sluice-netcdf").glob("launch-*"))
+
+
+def test_rows_that_are_fetched_ahead(client: sluice.Client) -> None:
+    values = np.random.default_rng(0).random((6, 4, 1 << 17), np.float32)
+    np.save("values.npy", values)
+    arrays = [sluice.Array("a", "f4", values.shape[1:])]
+    with client.writer(stream_of("sea")) as writer:
+        for step, row in enumerate(values):
+            writer.put(step, {"a": row}, sluice.Declaration(arrays, consumers={"test": 1}))
+    program = f"""
+    a, values = netCDF4.Dataset("sluice:sea")["a"], np.load("values.npy")
+    assert os.system("sluice rewind {stream_of("sea")} 5 >&2") == 0
+    for row in 0, 1, 2, 0, 1, 3, 4, 5:
+        print(all((a[row, k] == values[row, k]).all() for k in range(4)), file=sys.stderr)
+    """
+    said = refused(*model(program))
+    assert (said.count("True"), said.count("False")) == (7, 0)
+    assert "step 5" in said
+    assert "rewound" in said
+    client.rewind(stream_of("sea"), 0)
