@@ -64,6 +64,7 @@ void AddStreamCommands(const CommandGroup& group);
 void AddArchiveCommands(const CommandGroup& group);
 void AddStatusCommands(const CommandGroup& group);
 void AddBenchCommand(const CommandGroup& group);
+void AddCheckCommand(const CommandGroup& group);
 
 // Each is an option's transform: it checks what was typed and leaves a plain decimal number.
 // Number reads 010 as ten, where CLI11 alone would read eight.

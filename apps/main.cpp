@@ -75,6 +75,7 @@ int Main(int count, char** arguments) {
   const CommandGroup watching(program, "Watching and measuring", exit_code);
   AddStatusCommands(watching);
   AddBenchCommand(watching);
+  AddCheckCommand(watching);
   program.get_formatter()->column_width(32);
 
   try {
