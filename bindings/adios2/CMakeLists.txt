@@ -8,10 +8,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(root ${PROJECT_SOURCE_DIR}/../..)
 
 list(APPEND CMAKE_PROGRAM_PATH ${ADIOS2_ROOT}/bin) # A conda environment has its own MPI.
-find_package(ADIOS2 2.12 REQUIRED)
-if(ADIOS2_VERSION VERSION_GREATER_EQUAL 2.13)
+find_package(ADIOS2 REQUIRED)
+if(ADIOS2_VERSION VERSION_LESS 2.12 OR ADIOS2_VERSION VERSION_GREATER_EQUAL 2.14)
   message(FATAL_ERROR "The plugin does not support ADIOS2 ${ADIOS2_VERSION}, whose private classes "
-                      "differ from those of 2.12: set ADIOS2_ROOT to an installation of 2.12")
+                      "differ from those that it knows: set ADIOS2_ROOT to 2.12 or 2.13")
 endif()
 set(SLUICE_CLIENT_ONLY ON CACHE BOOL "" FORCE)
 add_subdirectory(${root} sluice EXCLUDE_FROM_ALL)

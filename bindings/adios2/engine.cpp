@@ -157,6 +157,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
   template <class T>
   void PutBlock(adios2::Variable<T> variable, const T* data, bool copy) {
+    CheckMemory(std::bit_cast<void*>(variable), data);
     Variable about{variable.Name(), adios2::GetType<T>(), Kind::kGlobalValue, {}};
     const adios2::ShapeID shape = variable.ShapeID();
     if constexpr (std::is_same_v<T, std::string>) {
@@ -201,6 +202,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // BP5 and SST give values at once in either mode, and programs rely on that.
     const bool now = mode == adios2::Mode::Sync || about.kind == Kind::kLocalValue;
     reader_->Read(index, wanted, now, [&] {
+      CheckMemory(std::bit_cast<void*>(variable), data);
       Check<T>(about, selection);
       if (about.kind != Kind::kGlobalValue) return reader_->Get(index, wanted, data);
       *data = ValueOf<T>(index);

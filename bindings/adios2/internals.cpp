@@ -10,11 +10,14 @@
 #include <unordered_map>
 
 #include "base/basics.h"
+#include "base/text.h"
+#include "catalog.h"
 #include "stack_search.h"
 
-static_assert(ADIOS2_VERSION_MAJOR == 2 && ADIOS2_VERSION_MINOR == 12);
-#if defined(ADIOS2_HAVE_KOKKOS) || defined(ADIOS2_HAVE_GPU_SUPPORT)
-#error "The plugin does not support an ADIOS2 that was built for GPUs"
+static_assert(ADIOS2_VERSION_MAJOR == 2 && ADIOS2_VERSION_MINOR >= 12 &&
+              ADIOS2_VERSION_MINOR <= 13);
+#if ADIOS2_VERSION_MINOR >= 13 || defined(ADIOS2_HAVE_KOKKOS) || defined(ADIOS2_HAVE_GPU_SUPPORT)
+#define SLUICE_VARIABLES_HAVE_ORDER
 #endif
 
 #ifdef ADIOS2_HAVE_MPI
@@ -27,6 +30,9 @@ MPI_Comm CommAsMPI(const Comm& comm);
 // The virtual table of adios2::plugin::PluginEngine.
 // NOLINTNEXTLINE(*-avoid-c-arrays)
 extern "C" const void* const kPluginEngineTable[] asm("_ZTVN6adios26plugin12PluginEngineE");
+// adios2::core::VariableBase::GetMemorySpace.
+extern "C" adios2::MemorySpace MemorySpaceOf(void* variable, const void* data) asm(
+    "_ZN6adios24core12VariableBase14GetMemorySpaceEPKv");
 
 namespace sluice::adios {
 namespace {
@@ -51,7 +57,12 @@ struct IoLayout {
   Skipped<Tree, std::vector<int>> parameters;
   std::string engine_type;
   Skipped<Word, Word, Table, Word, Table> variables;
-#ifdef ADIOS2_HAVE_DERIVED_VARIABLE
+#if ADIOS2_VERSION_MINOR >= 13
+  Skipped<Word, Tree, std::vector<int>> pending_definitions;
+#endif
+#if defined(ADIOS2_HAVE_DERIVED_VARIABLE) && ADIOS2_VERSION_MINOR >= 13
+  Skipped<Tree, Table, Table> derived_variables;
+#elif defined(ADIOS2_HAVE_DERIVED_VARIABLE)
   Skipped<Table> derived_variables;
 #endif
   std::map<std::string, std::unique_ptr<std::byte>> attributes;
@@ -75,7 +86,15 @@ struct EngineLayout {
 struct VariableLayout {
   Skipped<Word> virtual_table;
   std::string name;
-  Skipped<Word, Word, Word, Word, Word, Word> kind;
+  Skipped<Word, Word, Word> type;
+#ifdef SLUICE_VARIABLES_HAVE_ORDER
+  adios2::ArrayOrdering order_of_io;
+  adios2::ArrayOrdering order;
+#endif
+#if ADIOS2_VERSION_MINOR >= 13
+  Skipped<Word> order_of_writer;
+#endif
+  Skipped<Word, Word, Word> kind;
   Dims shape;
   Skipped<Dims, Dims, Dims, Dims, Word, Dims, Word> selection;
   std::size_t available_steps;
@@ -83,7 +102,12 @@ struct VariableLayout {
   std::size_t selected_steps;
   Skipped<Word, Word> joining;
   void* engine;
-  Skipped<adios2::Accuracy, adios2::Accuracy, Tree, Tree, Tree, Tree, Word, Word> rest;
+  Skipped<adios2::Accuracy, adios2::Accuracy, Tree, Tree, Word, Word> rest;
+#if ADIOS2_VERSION_MINOR >= 13
+  Skipped<Word> step_present;
+#else
+  Skipped<Tree, Tree> prefixed_names;
+#endif
 };
 
 const IoLayout& LayoutOf(adios2::IO io) { return *std::bit_cast<const IoLayout*>(io); }
@@ -117,6 +141,23 @@ void CheckLayout(adios2::IO io) {
 
 bool IsColumnMajor(adios2::IO io) {
   return LayoutOf(io).order == adios2::ArrayOrdering::ColumnMajor;
+}
+
+void CheckMemory(void* variable, const void* data) {
+  const auto& layout = *static_cast<const VariableLayout*>(variable);
+  if (MemorySpaceOf(variable, data) != adios2::MemorySpace::Host) {
+    Refuse("variable {} is in a GPU's memory, which is not supported: copy it to the host first",
+           Quoted(layout.name));
+  }
+#ifdef SLUICE_VARIABLES_HAVE_ORDER
+  const auto by_columns = adios2::ArrayOrdering::ColumnMajor;
+  if ((layout.order == by_columns) != (layout.order_of_io == by_columns)) {
+    Refuse(
+        "variable {} has another array layout than its IO, which is not supported: define it "
+        "with its axes in reverse",
+        Quoted(layout.name));
+  }
+#endif
 }
 
 Host Host::Opening(adios2::IO io) {

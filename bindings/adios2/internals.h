@@ -2,7 +2,7 @@
 // communicator that were given to Open, whether a step is open, and a reader's variables' link to
 // their engine.
 //
-// ADIOS2 does not install the headers that describe these objects. So their layout in release 2.12
+// ADIOS2 does not install the headers that describe these objects. So their layout in 2.12 and 2.13
 // is stated here and in internals.cpp, nowhere else, and is checked before anything relies on it.
 // See journal/adios2-plugin.md.
 #pragma once
@@ -19,6 +19,9 @@ namespace sluice::adios {
 
 // As in Fortran, whose axes are Sluice's in reverse.
 [[nodiscard]] bool IsColumnMajor(adios2::IO io);
+
+// Refuses a put or a get whose memory is a GPU's, or is in another order than its IO's.
+void CheckMemory(void* variable, const void* data);
 
 // ADIOS2's engine around a plugin.
 class Host {
