@@ -176,7 +176,7 @@ class SiteCheck {
                      FormatSize(std::uint64_t(forecast.node_rate())),
                      forecast.nodes_were_full()
                          ? ""
-                         : " or more. Check with more hosts to find the nodes' limit"));
+                         : " or more. Check with more hosts or fewer nodes to find their limit"));
   }
 
   void ShowForecast(const Forecast& forecast, std::uint32_t present) {
@@ -187,17 +187,20 @@ class SiteCheck {
     std::vector<Row> rows{{"NODES", "STEPS IN MEMORY", "STALL", "OF THE PERIOD", ""}};
     for (const std::uint32_t nodes : sizes) {
       const double stall = forecast.Stall(nodes);
+      const double best = forecast.StallAtBest(nodes);
       std::vector<std::string_view> notes;
       if (nodes == present) notes.emplace_back("this cluster");
       if (nodes == needed) notes.emplace_back("the fewest that keep up");
       if (nodes == ample) notes.emplace_back("the fewest for 5%");
       rows.push_back({std::to_string(nodes), fmt::format("{:.1f}", forecast.StepsInMemory(nodes)),
-                      fmt::format("{:.3g} s", stall),
+                      best < 0.95 * stall ? fmt::format("{:.3g} to {:.3g} s", best, stall)
+                                          : fmt::format("{:.3g} s", stall),
                       fmt::format("{:.0f}%", 100 * stall / model_.period_seconds),
                       fmt::format("{}", fmt::join(notes, ", "))});
       report_["forecasts"].push_back({{"nodes", nodes},
                                       {"steps_in_memory", forecast.StepsInMemory(nodes)},
-                                      {"stall_s", stall}});
+                                      {"stall_s", stall},
+                                      {"stall_at_best_s", best}});
     }
     if (needed) report_["nodes_needed"] = *needed;
     Tell(

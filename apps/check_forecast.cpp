@@ -51,6 +51,11 @@ double Forecast::Stall(std::uint32_t nodes) const {
   return least_stall_ + double(model_.step_bytes) * Overhead(nodes) / rate;
 }
 
+double Forecast::StallAtBest(std::uint32_t nodes) const {
+  if (nodes_were_full_) return Stall(nodes);
+  return least_stall_ + double(model_.step_bytes) * Overhead(nodes) / (model_.hosts * host_rate_);
+}
+
 double Forecast::StepsInMemory(std::uint32_t nodes) const {
   const std::uint32_t left = nodes - std::min(nodes, policy_.parity * nodes_per_domain_);
   return left * node_memory_ / (double(model_.step_bytes) * Overhead(nodes));

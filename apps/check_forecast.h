@@ -27,6 +27,8 @@ class Forecast {
   [[nodiscard]] bool nodes_were_full() const { return nodes_were_full_; }
 
   [[nodiscard]] double Stall(std::uint32_t nodes) const;
+  // It is less only where that rests on nodes that were not full.
+  [[nodiscard]] double StallAtBest(std::uint32_t nodes) const;
   // Once as many hosts are lost as the parity covers.
   [[nodiscard]] double StepsInMemory(std::uint32_t nodes) const;
   // The fewest that hold two steps, serve each within a period, and stall the model for at most

@@ -66,4 +66,5 @@ def test_forecast(
         timed = launch(places, *words, f"{network.address(FIRST_HOST)}:7100")[0].must()
         end(cluster)
         stall = json.loads(timed.out)["stall_ms"]["p50"] / 1000
-        print(f"{row['nodes']} nodes: foretold {row['stall_s']:.3f} s, took {stall:.3f} s")
+        foretold = f"{row['stall_at_best_s']:.3f} to {row['stall_s']:.3f} s"
+        print(f"{row['nodes']} nodes: foretold {foretold}, took {stall:.3f} s")
