@@ -190,6 +190,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Saying why a step was slow](step-history.md) | Every node folds what it applies into a bounded history outside the ledger |
 | [16-bit floats, bools and tensors](element-types.md) | How each language sees them |
 | [Changing addresses, NFS and shared hosts](real-sites.md) | A node lists itself again when it has moved, and counts its neighbours by machine |
+| [A site's first hour](site-check.md) | `sluice check` times real steps, and foretells the stall from three numbers |
 | [Slurm, and hosts as they are](site-limits.md) | Nodes clean up for themselves, and find their own addresses |
 | [Carrying steps to another cluster](export.md) | A Zarr store, written and read through the public client, by any number of hosts |
 | [An export carries its stream](stream-records.md) | It saves the stream's record, and an import restores that |

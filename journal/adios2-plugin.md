@@ -82,3 +82,15 @@ equal. CI runs 30 seeds on one rank and on three.
 It showed two differences, and in both the plugin gives what was put, so the test no longer draws them. In a put from
 C++, BP5 takes a memory selection for row-major even in a column-major IO, since it goes by the host language. And BP5
 read some global values as 0 when rank 0 had not put them.
+
+## Other releases, and GPUs
+
+2.13 moves members of all three classes, and a 2.12 for GPUs adds two. Both were built from source and tried by hand, since conda-forge has neither. The layouts differ by a few lines.
+
+- With 2.13, seven of the engine's tests fail, all of which compare with BP5's files. In the one that was looked into, BP5 gave zeros in a block that was put with a memory selection, and the plugin gave what it does with 2.12.
+  One more test failed by a crash inside the system's PMIx.
+- 2.13 lets any variable have another layout than its IO. The public `Shape` and `Count` are then reversed, and the selection is not, so the plugin refuses such a variable.
+- The plugin asks ADIOS2 where a pointer lies, as BP5 does. With CUDA it refused a variable that was marked as a GPU's. No GPU was there, and without a driver ADIOS2 reads an attribute that was never set, so it also took one host pointer for a GPU's.
+
+**2.11 is not supported.** Its plugins derive from the private engine, so it needs a second adapter. Its wrapper also forwards neither `CurrentStep` nor `BlocksInfo`, so programs that call them would fail whatever the plugin did.
+The way left is to register an engine of Sluice's own before the first `Open`, from a preloaded library. That was not tried.

@@ -156,3 +156,12 @@ tests that acted just after the founding: `protected` and the first put wait for
 |---|---|
 | Those that count bytes, such as `many_small_gets_choke_their_host` | A node is shunned, so that reads rebuild or stripes are narrow. This was seen only under injected stalls |
 | Those that give a read 1 to 5 s | An election falls into it. This was not seen |
+
+## In 0.6.0
+
+| Failure | Cause | Whose fault |
+|---|---|---|
+| A device could not be deleted under its node | The node added a file meanwhile. Five tests deleted folders in use, and now repeat that until it succeeds | The tests' |
+| A Slurm job never exported after its warning, in 1 of 12 runs under load | Bash's `wait` jumps out of its handler when a trapped signal comes. If `waitpid` had just returned a child, bash never learns of that child's end, and the next `wait` hangs. A small script hung 186 times of 200 on one core, and never once it polled with `kill -0` | The manual's, and it would have lost the steps at the time limit |
+
+The run that led there had kept no output of `slurm.jobs`, so that it met this hang is inferred. In the same 12 runs, one test with MPI ranks took 269 s, where a wait gave up after 180. Waits there now last 600 s. CI now ends with the causes of all its failures.
