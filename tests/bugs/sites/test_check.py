@@ -30,7 +30,7 @@ def test_a_check_names_each_limit_that_is_too_low(lab: Lab) -> None:
     cluster = lab.nodes(3, network=network)
     cluster.start_all()
     run(*network.on(4), "ip", "link", "set", "eth0", "mtu", 1500).must()
-    odd = "hostname odd; mount -o remount,ro,bind /dev/shm; ulimit -n 66; exec \"$@\""
+    odd = 'hostname odd; mount -o remount,ro,bind /dev/shm; ulimit -n 66; exec "$@"'
     places = [network.on(3), [*network.on(4), "unshare", "--uts", "--mount", "sh", "-ec", odd, "-"]]
     words = ["check", "--cluster", cluster.file, *FEW, "--model-hosts", 100]
     first, second = launch(places, *words, "--step", "1000TB", "--period", "1s")
