@@ -37,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     add("--rank-mbit", type=int, default=12000, help="of a host of ranks")
     add("--queue", default="latency 30ms", help="of every link, in the words of tc-tbf")
     add("--beyond-host", action="store_true", help="what a host sends queues at the switch")
+    add("--uplink-mbit", type=int, help="the nodes share a rack, whose uplink carries so much")
     add("--mtu", type=int, default=1500)
     add("--rows", type=int, default=4680, help="of 32 KiB, in a step")
     add(
@@ -57,7 +58,7 @@ class Site(Hosts):
             options.program,
             [options.node_mbit] * NODES,
             dict.fromkeys(self.models + self.readers, options.rank_mbit),
-            Links(options.mtu, options.queue, options.beyond_host),
+            Links(options.mtu, options.queue, options.beyond_host, uplink_mbit=options.uplink_mbit),
             "1200MiB",
         )
 
@@ -222,6 +223,7 @@ def measure(options: argparse.Namespace) -> dict[str, float]:
         return figures | {"stall_in_repair": stall / calm, "protected_after_s": took}
 
     mbit = min(NODES * options.node_mbit, len(site.readers) * options.rank_mbit)
+    mbit = min(mbit, options.uplink_mbit or mbit)
     payload = (options.mtu - 52) / (options.mtu + 14)  # What the headers leave.
     links_allow = BACKLOG * field.noise.nbytes / (mbit * 1e6 / 8 * payload)
     stall, took = median_pair([workflow.catch_up() for _ in range(ROUNDS)])

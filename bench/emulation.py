@@ -60,6 +60,7 @@ class Links:
     queue: str = "latency 30ms"  # In the words of tc-tbf.
     beyond_host: bool = False  # What a host sends queues at the switch.
     offload: bool = True  # Cards cut large segments into packets, so cores need not.
+    uplink_mbit: int | None = None  # The nodes share a rack, whose uplink carries so much.
 
 
 class Hosts:
@@ -74,7 +75,7 @@ class Hosts:
             f"{address}:6100" for address in self._connect(rates | others, links)[: len(nodes)]
         ]
         subprocess.check_output([self.program, "init", "--dir", CLUSTER.parent, *peers])
-        self.nodes = [self._start(node, memory) for node in range(len(nodes))]
+        self.nodes = [self.start(node, memory) for node in range(len(nodes))]
         wait_for("the nodes", self.protected)
 
     @staticmethod
@@ -83,13 +84,20 @@ class Hosts:
         shell(f"""mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; mkdir {RUN}
             ip link set lo up; ip link add hub address 02:77:00:00:00:fe {mtu} up type bridge
             ip address add 198.18.0.254/24 dev hub""")
+        if links.uplink_mbit:
+            cap = f"root tbf rate {links.uplink_mbit}mbit burst 192kb {links.queue}"
+            shell(f"""ip link add rack {mtu} up type bridge
+                ip link add rise {mtu} master rack up type veth peer fall {mtu}
+                ip link set fall master hub up
+                tc qdisc add dev rise {cap}; tc qdisc add dev fall {cap}""")
         places = [(f"198.18.0.{i + 1}", f"02:77:00:00:00:{i + 1:02x}") for i in range(len(rates))]
         neighbours = "".join(f"neigh add {ip} lladdr {mac} dev wire\n" for ip, mac in places)
         (RUN / "arp").write_text(neighbours)
         for (host, rate), (ip, mac) in zip(rates.items(), places, strict=True):
             cap = f"root tbf rate {rate}mbit burst 192kb {links.queue}"
+            switch = "rack" if links.uplink_mbit and host.startswith("node") else "hub"
             shell(f"""mkdir {RUN}/{host}; ip netns add {host}
-                ip link add {host} {mtu} master hub up type veth \\
+                ip link add {host} {mtu} master {switch} up type veth \\
                     peer wire address {mac} {mtu} netns {host}
                 ip -n {host} address add {ip}/24 dev wire
                 ip -n {host} link set wire up; ip -n {host} link set lo up
@@ -98,14 +106,14 @@ class Hosts:
                 shell(f"ip -n {host} link set wire gso_max_segs 1")
             if links.beyond_host:
                 shell(f"""ip link set {host} nomaster; ip link add {host}b {mtu} up type bridge
-                    ip link add {host}p {mtu} master hub up type veth peer {host}q {mtu}
+                    ip link add {host}p {mtu} master {switch} up type veth peer {host}q {mtu}
                     ip link set {host}q master {host}b up; ip link set {host} master {host}b
                     tc qdisc add dev {host}q {cap}""")
             else:
                 shell(f"tc -n {host} qdisc add dev wire {cap}")
         return [ip for ip, _ in places]
 
-    def _start(self, node: int, memory: str) -> subprocess.Popen[bytes]:
+    def start(self, node: int, memory: str) -> subprocess.Popen[bytes]:
         words = f"node --cluster {CLUSTER} --id {node} --state-dir {RUN}/state{node}".split()
         return subprocess.Popen(
             [self.program, *words, "--memory", memory, "--threads", "2"],

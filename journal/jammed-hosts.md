@@ -43,3 +43,9 @@ A read from a suspect has 4 s of patience only until the node's first reply, yet
 
 The benchmark was not run again at its full size. A queue beyond the host, at a switch or in a hypervisor, is not seen, so the first loop remains there. Nor is one seen while a connection is being made.
 A host that spoke through one process would need neither rule.
+
+## At full size
+
+`MBIT=1000 PACKETS_PER_S=9000 bench/hosts.sh` still jammed, on a very busy machine. A host of 640 ranks opened 1,500 to 2,700 connections a second throughout, and 62,000 in 31 s, where
+about 10,000 would do. Its card's queue was under the 500 ms that count as a jam in each look of the first 16 s, so presumably no wait was forgiven. Then SYNs were sent again, the connections being made
+rose from 250 to 7,900, and the queue to 35,000 packets. So it is the first loop again. In a second run, a third of the connections being made were to control ports. It is not mended.

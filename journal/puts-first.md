@@ -116,7 +116,7 @@ With a host lost the readers take 2.1 times what seven links would allow. They h
 
 ## What is left
 
-**A queue beyond the node's host** is not seen by the outlet: a rack's uplink, or a tunnel. With `--beyond-host` and twelve reader hosts the stall fell only from 6.6 to 2.4 and 2.8.
+**A queue beyond the node's host** [came later](queues-beyond-the-host.md). It is not seen by the outlet: a rack's uplink, or a tunnel. With `--beyond-host` and twelve reader hosts the stall fell only from 6.6 to 2.4 and 2.8.
 60 to 80 ms of it is admission and the commit, whose hops cross that queue before and after any fragment is sent. Readers that quadruple their delay beside puts gave 2.3, which
 did not pay for the rule. Replies carry the node's clock, so readers could report the way back, and the outlet count that as its own queue. That was not built.
 

@@ -152,6 +152,7 @@ void DataConnection::BeginRead(const wire::DataRequest& request, ByteView head) 
   const auto* blocks = std::get_if<wire::ReadBlocks>(&request.what);
   const bool for_repair = blocks != nullptr && blocks->for_repair;
   if (!for_repair) server_.served.NoteRank();
+  if (request.way_back) outlet().NoteReport(*request.way_back);
   if (request.routing.holder != kNoNode) return StandIn(request);
   if (const std::optional<std::uint8_t> stand_in = StandInFor(request)) {
     EndRead(0, 0);
@@ -175,8 +176,10 @@ void DataConnection::WaitInLine(const wire::DataRequest& request, ByteView head,
 Outlet& DataConnection::outlet() {
   if (outlet_ == nullptr) {
     const std::string card = channel_->PeerIsOnThisHost() ? "" : channel_->OwnHost();
+    store::Served& served = server_.served;
     outlet_ =
-        &server_.outlets.try_emplace(card, server_.loop, server_.served.precedence).first->second;
+        &server_.outlets.try_emplace(card, server_.loop, served.precedence, served.paces.Of(card))
+             .first->second;
   }
   return *outlet_;
 }

@@ -31,10 +31,11 @@ constexpr std::uint64_t kMostBytesATurn = 8 * kMiB;
 
 bool Outlet::MustWait() {
   if (heap_bytes_ > kMostHeapBytes) return false;
-  return !empty() || BesidePuts() || !LinkHasRoom();
+  return !empty() || BesidePuts() || pace_.binds() || !LinkHasRoom();
 }
 
 void Outlet::Add(Read read, bool for_repair) {
+  read.asked_at = loop_.Now();
   read.heap_bytes += 2 * sizeof read;
   heap_bytes_ += read.heap_bytes;
   lines_[for_repair ? 1 : 0].push_back(std::move(read));
@@ -44,6 +45,7 @@ void Outlet::Add(Read read, bool for_repair) {
 void Outlet::NoteSent(const std::shared_ptr<const io::Channel>& channel, std::uint64_t bytes) {
   queued_bytes_ += bytes;
   sent_bytes_ += bytes;
+  pace_.NoteSent(bytes);
   std::erase_if(senders_, [&](const Sender& sender) { return sender.key == channel.get(); });
   if (senders_.size() == kMostSenders) senders_.erase(senders_.begin());
   senders_.push_back({channel, channel.get(), loop_.Now()});
@@ -71,6 +73,20 @@ bool Outlet::LinkHasRoom() {
   }
   was_full_ |= queued_bytes_ >= bound_bytes_;
   return queued_bytes_ < bound_bytes_;
+}
+
+std::deque<Outlet::Read>& Outlet::NextLine() {
+  if (lines_[next_line_].empty()) next_line_ ^= 1;
+  return lines_[next_line_];
+}
+
+Duration Outlet::UntilItsTurn() {
+  if (!turn_) {
+    const Read& next = NextLine().front();
+    if (next.alive.expired()) return {};
+    turn_ = pace_.Book(next.reply_bytes, next.asked_at, loop_.Now());
+  }
+  return *turn_ - loop_.Now();
 }
 
 void Outlet::Measure() {
@@ -101,14 +117,18 @@ void Outlet::Adapt() {
 void Outlet::ServeLater() {
   if (empty() || std::exchange(due_, true)) return;
   const auto serve = lifetime_.Guard([this] { Serve(); });
-  LinkHasRoom() ? loop_.Post(serve) : loop_.After(adapted_at_ + kLookPeriod - loop_.Now(), serve);
+  if (!LinkHasRoom()) return loop_.After(adapted_at_ + kLookPeriod - loop_.Now(), serve);
+  const Duration wait = UntilItsTurn();
+  wait > 0s ? loop_.After(wait, serve) : loop_.Post(serve);
 }
 
 void Outlet::Serve() {
   const std::uint64_t allowed = TakeBytesForTurn();
   for (std::uint64_t served = 0; served <= allowed && !empty() && LinkHasRoom();) {
-    if (lines_[next_line_].empty()) next_line_ ^= 1;
-    std::deque<Read>& line = lines_[std::exchange(next_line_, next_line_ ^ 1)];
+    if (UntilItsTurn() > 0s) break;
+    turn_.reset();
+    std::deque<Read>& line = NextLine();
+    next_line_ ^= 1;
     const Read read = std::move(line.front());
     line.pop_front();
     heap_bytes_ -= read.heap_bytes;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "io/loop.h"
+#include "store/pace.h"
 #include "store/precedence.h"
 
 namespace sluice::port {
@@ -21,17 +22,18 @@ namespace sluice::port {
 class Outlet {
  public:
   // A smaller read is answered at once.
-  static constexpr std::uint64_t kLeastBytes = 16 * kKiB;
+  static constexpr std::uint64_t kLeastBytes = wire::kLargeReplyBytes;
 
   struct Read {
     std::weak_ptr<const void> alive;  // Once it expires, the read is abandoned.
     io::Task serve;
     std::uint64_t reply_bytes = 0;
     std::uint64_t heap_bytes = 0;
+    Instant asked_at{};  // Set by Add.
   };
 
-  Outlet(io::Loop& loop, const store::Precedence& precedence)
-      : loop_(loop), precedence_(precedence) {}
+  Outlet(io::Loop& loop, const store::Precedence& precedence, store::Pace& pace)
+      : loop_(loop), precedence_(precedence), pace_(pace) {}
 
   [[nodiscard]] bool MustWait();
   [[nodiscard]] bool BesidePuts() const;
@@ -40,6 +42,9 @@ class Outlet {
 
   // The channel has been given a reply.
   void NoteSent(const std::shared_ptr<const io::Channel>& channel, std::uint64_t bytes);
+  void NoteReport(const wire::WayBack& report) {
+    pace_.NoteReport(report, PutsGoFirst(), loop_.Now());
+  }
   // This thread has taken a put's fragment.
   void NoteStored(std::uint64_t bytes) { stored_bytes_ += bytes; }
 
@@ -51,7 +56,10 @@ class Outlet {
   };
 
   [[nodiscard]] bool empty() const { return lines_[0].empty() && lines_[1].empty(); }
+  [[nodiscard]] std::deque<Read>& NextLine();
   [[nodiscard]] bool LinkHasRoom();
+  // How long the pace holds the next read back.
+  [[nodiscard]] Duration UntilItsTurn();
   [[nodiscard]] bool PutsGoFirst() const;
   [[nodiscard]] std::uint64_t TakeBytesForTurn();
   void Measure();
@@ -61,6 +69,8 @@ class Outlet {
 
   io::Loop& loop_;
   const store::Precedence& precedence_;
+  store::Pace& pace_;
+  std::optional<Instant> turn_;            // Booked for the next read.
   std::array<std::deque<Read>, 2> lines_;  // The second is repair's.
   std::size_t next_line_ = 0;
   std::uint64_t heap_bytes_ = 0;

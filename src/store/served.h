@@ -12,6 +12,7 @@
 
 #include "io/scratch_pool.h"
 #include "store/fragment_index.h"
+#include "store/pace.h"
 #include "store/precedence.h"
 #include "store/read_service.h"
 
@@ -93,6 +94,7 @@ struct Served {
   Arrivals arrivals{};
   Trickles trickles{};
   Precedence precedence{};
+  Paces paces{};
 };
 
 }  // namespace sluice::store

@@ -117,6 +117,16 @@ struct Routing {
   std::uint8_t stand_ins = 0;
 };
 
+// From this size up a reply has a stamp, and a read may wait for the node's link.
+inline constexpr std::uint64_t kLargeReplyBytes = 16 * kKiB;
+
+// What the latest large reply from this node met on its way to the reader's host.
+struct WayBack {
+  std::uint32_t clock_us = 0;  // From its ReplyStamp.
+  std::uint16_t queued_us = 0;
+  std::uint8_t clear_run = 0;  // In how many milliseconds in a row the replies have met no queue.
+};
+
 struct DataRequest {
   using Growable = void;
   using What = std::variant<DataPing, StoreFragment, ReadBlocks, ReadSelection, CheckFragment,
@@ -124,6 +134,7 @@ struct DataRequest {
   std::uint64_t id = 0;
   What what;
   Routing routing{.insists = true};
+  std::optional<WayBack> way_back{};  // Small reads have none.
 };
 
 // The payload of a read's reply, without its checksums. 0 for another request, or too large a one.

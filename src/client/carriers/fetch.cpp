@@ -7,13 +7,14 @@
 namespace sluice::client {
 
 Steps<void> Fetch(Liaison& liaison, Carrier& carrier, Tries& tries, const std::string& stream,
-                  LogIndex& index, std::function<Steps<transfer::GetJob>()> prepare,
+                  std::string_view group, LogIndex& index,
+                  std::function<Steps<transfer::GetJob>()> prepare,
                   std::function<Steps<void>(transfer::Whereabouts&)> follow) {
   Status outcome;
   // Fragments also go missing because they have moved. They are lost only if the ledger, asked
   // afterwards, still places them where they were sought, and knows of no other copy.
   std::optional<std::pair<Bytes, std::uint64_t>> missed;
-  const auto errand = std::make_shared<transfer::Errand>(stream);
+  const auto errand = std::make_shared<transfer::Errand>(stream, group);
   tries.Follow(errand);
   for (std::optional<Instant> redo_until;;) {
     io::Span planning("get/plan");

@@ -76,7 +76,7 @@ Steps<void> Reading::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces)
   }
   std::size_t part_size = 0;
   auto fetched = Fetch(
-      liaison_, carrier_, tries, step->reader->stream, step->index,
+      liaison_, carrier_, tries, step->reader->stream, step->reader->consumer.group, step->index,
       [&] { return PrepareBoxes(tries, *step, targets, part_size); },
       [&](transfer::Whereabouts& found) { return FollowRepair(*step, {&targets.layout}, found); });
   const Status got = co_await fetched;
@@ -124,7 +124,7 @@ Steps<void> Reading::GetListed(Tries& tries, const StepPtr& step, std::shared_pt
   const MakeJob make_job = std::bind_front(&ListedGet::Prepare, &get);
   const core::Layout listings = get.layouts().empty() ? core::Layout() : core::AllListings();
   auto fetched = Fetch(
-      liaison_, carrier_, tries, step->reader->stream, step->index,
+      liaison_, carrier_, tries, step->reader->stream, step->reader->consumer.group, step->index,
       [&] { return PrepareListed(tries, *step, get, make_job); },
       [&](transfer::Whereabouts& found) {
         return FollowRepair(*step, {&listings, &get.boxes()}, found);

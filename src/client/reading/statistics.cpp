@@ -96,8 +96,9 @@ Steps<void> Reading::Summarize(Tries& tries, StepState& step, std::span<const Re
         return &totals[&piece - pieces.data()];
       });
     };
-    auto fetched = Fetch(liaison_, carrier_, tries, step.reader->stream, step.index,
-                         [&] { return PrepareListed(tries, step, *get, afresh); });
+    auto fetched =
+        Fetch(liaison_, carrier_, tries, step.reader->stream, step.reader->consumer.group,
+              step.index, [&] { return PrepareListed(tries, step, *get, afresh); });
     got = co_await fetched;
   }
   if (got) std::ranges::transform(totals, found.begin(), &summary::Total::Finish);

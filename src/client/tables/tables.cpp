@@ -163,7 +163,7 @@ Steps<void> StepLists::JoinTables(std::span<Table> tables, Cut& cut) {
 
 Steps<void> StepLists::FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
                                    std::optional<Error>& lost) {
-  auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, lookup.index,
+  auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, {}, lookup.index,
                        [&] { return PrepareTables(lookup, tables); });
   Status read = co_await fetched;
   // An error that names a step is the ledger's, and concerns every table.

@@ -7,14 +7,13 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "transfer/flow/node_path.h"
 #include "transfer/flow/waiting_room.h"
 
 namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 8;
+constexpr int kLayoutVersion = 10;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -238,6 +237,19 @@ void Board::ReadQueue(Traffic traffic) {
   }
 }
 
+// A group that is catching up always has the older steps, and would hold up one that a model waits
+// for. So a read lets older steps pass only if they are its own group's.
+void Board::TakeStreamsInTurn() {
+  boost::container::flat_map<std::uint64_t, std::uint64_t> last_tickets;
+  for (Entry& entry : queue_) {
+    if (entry.first) continue;
+    std::uint64_t& last = last_tickets[entry.stream];
+    entry.ticket = last = std::max(last, entry.ticket);
+  }
+  std::ranges::stable_sort(
+      queue_, {}, [](const Entry& entry) { return std::pair(!entry.first, entry.ticket); });
+}
+
 void Board::ReadCards(Traffic traffic) {
   const SharedQueue& queue = memory_[traffic];
   Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
@@ -282,6 +294,7 @@ void Board::Allot(Traffic traffic) {
   std::ranges::sort(queue_, {}, [](const Entry& entry) {
     return std::tuple(!entry.first, entry.generation, entry.ticket);
   });
+  if (traffic != Traffic::kPuts && bytes_by_stream_.size() > 1) TakeStreamsInTurn();
   const Instant now = loop_.Now();
   const Instant rest_until = queue.rest_until;
   const bool resting = now < rest_until && Within(kSeatLapse, rest_until, now);
@@ -402,6 +415,8 @@ Duration Board::UsualWait(Traffic traffic) const {
 
 void Board::NoteOnThisHost(NodeId node) { Include(memory_.on_this_host, node); }
 
+NodePath& Board::PathTo(NodeId node) { return memory_.nodes[node % kMaxNodes].path; }
+
 void Board::NoteAsked(NodeId node) {
   Include(memory_.asked, node);
   SharedInstant& since = memory_.nodes[node % kMaxNodes].silent_since;
@@ -416,6 +431,7 @@ std::optional<Delay> Board::NoteAnswered(Traffic traffic, NodeId node, const Rep
   const std::optional<RoundTrip>& trip = reply.round_trip;
   if (!trip) return std::nullopt;
   const Legs legs = shared.path.Note(*trip, loop_.Now());
+  if (!reply.from_this_host) shared.path.NoteWayBack(*trip, legs.back);
   const Duration aside = AsideOf(traffic, *trip, legs);
   const Duration queued = QueuedIn(*trip, legs.path, aside);
   shared.drained_at.store(loop_.Now() + std::min<Duration>(queued * kDrainSlowness, kSilenceMemory),

@@ -18,6 +18,7 @@
 #include "transfer/flow/answer.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/card_loads.h"
+#include "transfer/flow/node_path.h"
 #include "wire/handshake.h"
 
 namespace sluice::transfer {
@@ -36,7 +37,8 @@ inline constexpr Duration kClaimLapse = 60ms;
 
 class Board {
  public:
-  // A transfer's place in the queue: older steps first, and then in order of arrival.
+  // A transfer's place in the queue: older steps first, and then in order of arrival. For reads,
+  // only the steps of one stream and group are compared.
   struct Seat {
     Traffic traffic{};
     Generation generation{};
@@ -94,6 +96,7 @@ class Board {
   [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 
   void NoteAsked(NodeId node);
+  [[nodiscard]] NodePath& PathTo(NodeId node);
   void NoteOnThisHost(NodeId node);
   // Splits the round trip, if that is known.
   std::optional<Delay> NoteAnswered(Traffic traffic, NodeId node, const Reply& reply);
@@ -136,6 +139,8 @@ class Board {
   void ReadQueue(Traffic traffic);
   // After ReadQueue.
   void ReadCards(Traffic traffic);
+  // For a queue that is in the order of its steps.
+  void TakeStreamsInTurn();
 
   io::Loop& loop_;
   std::unique_ptr<io::Neighbours> neighbours_;

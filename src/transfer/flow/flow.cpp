@@ -330,6 +330,10 @@ void Job::NoteAsked(NodeId node) {
   if (seat_) flow_.board_->NoteAsked(node);
 }
 
+std::optional<wire::WayBack> Job::WayBackFrom(NodeId node) const {
+  return seat_ ? flow_.board_->PathTo(node).TakeWayBack() : std::nullopt;
+}
+
 void Job::NoteMoved() {
   group_.moved_at = flow_.loop_.Now();
   if (errand_) errand_->NoteMoved(group_.moved_at);

@@ -138,6 +138,7 @@ class Job : public Transfer {
 
   // For each request that it makes. `bytes` are those that the request and its answer carried.
   void NoteAsked(NodeId node);
+  [[nodiscard]] std::optional<wire::WayBack> WayBackFrom(NodeId node) const;
   void NoteMoved();
   // Gives the request's delay, if the job has a seat and that is known.
   std::optional<Delay> NoteAnswer(NodeId node, std::uint64_t bytes, const Answer& answer);

@@ -12,6 +12,8 @@ constexpr int kDriftParts = 5000;
 constexpr Duration kClockMemory = 5min;
 // It bounds the harm that a wilder clock can do.
 constexpr Duration kLongestOneWayQueue = 25ms;
+// Less is taken for none.
+constexpr Duration kLeastQueue = 250us;
 
 }  // namespace
 
@@ -29,8 +31,28 @@ Legs NodePath::Note(const RoundTrip& trip, Instant now) {
   const Duration excess = trip.Prompt() - path;
   if (!trip.followed()) quickest_.store(path + excess / kQuickestMemory, std::memory_order_relaxed);
   if (!trip.crossings) return {path};
-  const auto [there_us, back_us] = *trip.crossings;
-  return {path, there_.Note(there_us, excess, now), back_.Note(back_us, excess, now)};
+  return {path, there_.Note(trip.crossings->there_us, excess, now),
+          back_.Note(trip.crossings->back_us, excess, now)};
+}
+
+void NodePath::NoteWayBack(const RoundTrip& trip, Duration queued) {
+  if (!trip.crossings) return;
+  const News last = news_.load(std::memory_order_relaxed);
+  const std::uint32_t clock_us = trip.crossings->replied_us;
+  // A rank may come to its replies late. A node that has restarted has another clock.
+  if ((last.clock_us - clock_us) * 1us < kLongestOneWayQueue) return;
+  const int longer = clock_us / 1000 != last.clock_us / 1000 ? 1 : 0;
+  const int clear_run = queued < kLeastQueue ? std::min(last.clear_run + longer, UINT8_MAX) : 0;
+  news_.store(
+      {clock_us, static_cast<std::uint16_t>(queued / 1us), static_cast<std::uint8_t>(clear_run), 1},
+      std::memory_order_relaxed);
+}
+
+std::optional<wire::WayBack> NodePath::TakeWayBack() {
+  News news = news_.load(std::memory_order_relaxed);
+  if (std::exchange(news.untold, 0) == 0) return std::nullopt;
+  news_.store(news, std::memory_order_relaxed);
+  return wire::WayBack{news.clock_us, news.queued_us, news.clear_run};
 }
 
 Duration NodePath::OneWay::Note(std::uint32_t crossing_us, Duration possible, Instant now) {

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "transfer/flow/budget.h"
+#include "wire/data_messages.h"
 
 namespace sluice::transfer {
 
@@ -18,7 +19,19 @@ class NodePath {
   // empty, and no later one may. Returns the new quickest().
   Duration NoteAtMost(const RoundTrip& trip);
 
+  // The node is told of the latest, once, so that it can keep that queue short: see store::Pace.
+  void NoteWayBack(const RoundTrip& trip, Duration queued);
+  [[nodiscard]] std::optional<wire::WayBack> TakeWayBack();
+
  private:
+  struct alignas(std::uint64_t) News {
+    std::uint32_t clock_us;
+    std::uint16_t queued_us;
+    std::uint8_t clear_run;
+    std::uint8_t untold;
+  };
+  static_assert(std::atomic<News>::is_always_lock_free);
+
   // The quickest crossing has the difference of the two clocks in it, so any excess is queue.
   class OneWay {
    public:
@@ -33,6 +46,7 @@ class NodePath {
   std::atomic<Duration> quickest_;
   OneWay there_;
   OneWay back_;
+  std::atomic<News> news_;
 };
 
 }  // namespace sluice::transfer

@@ -18,6 +18,7 @@ struct RoundTrip {
   struct Crossings {
     std::uint32_t there_us = 0;
     std::uint32_t back_us = 0;
+    std::uint32_t replied_us = 0;  // The node's clock.
   };
   std::optional<Crossings> crossings{};
   Duration in_line{};        // As in wire::ReplyStamp. It is no part of the whole.

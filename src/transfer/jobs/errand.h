@@ -9,10 +9,11 @@ namespace sluice::transfer {
 
 class Errand {
  public:
-  explicit Errand(std::string_view stream)
-      : stream_(ChecksumOf(std::as_bytes(std::span(stream)))) {}
+  explicit Errand(std::string_view stream, std::string_view group = {})
+      : stream_(ChecksumOf(std::as_bytes(std::span(stream))) +
+                3 * std::uint64_t{ChecksumOf(std::as_bytes(std::span(group)))}) {}
 
-  // Tells its stream from the host's others.
+  // Tells its stream, and its group of readers, from the host's others.
   [[nodiscard]] std::uint64_t stream() const { return stream_; }
   // When bytes last moved: its own, or those of the transfers that it waits behind.
   [[nodiscard]] Instant moved_at() const { return moved_at_.load(std::memory_order_relaxed); }

@@ -205,7 +205,7 @@ std::optional<RoundTrip> ChannelLink::RoundTripOf(const Entry& entry,
     const std::uint32_t asked_us =
         stamp.clock_us - reply.held_us - stamp.in_line_us - reply.body_us;
     trip.crossings = {asked_us - wire::ClockMicros(*entry.sent_at),
-                      wire::ClockMicros(began) - stamp.clock_us};
+                      wire::ClockMicros(began) - stamp.clock_us, stamp.clock_us};
   }
   if (whole >= kLeastLossyTrip) {
     const std::uint64_t losses = channel_->Losses();

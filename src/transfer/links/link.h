@@ -48,6 +48,8 @@ class Call {
   void Withdraw();
   // For the next time that it is asked.
   void Route(wire::Routing routing) { request_.routing = routing; }
+  // For MakePayload.
+  void Report(std::optional<wire::WayBack> way_back) { request_.way_back = way_back; }
   [[nodiscard]] const Request& request() const { return request_.what; }
 
  private:

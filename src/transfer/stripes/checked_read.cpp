@@ -54,6 +54,7 @@ CheckedRead::CheckedRead(Context& context, Job& job, NodeId node,
 Payload CheckedRead::MakePayload() {
   sums_.clear();
   job_.NoteAsked(node_);
+  Report(length_ >= wire::kLargeReplyBytes ? job_.WayBackFrom(node_) : std::nullopt);
   return {};
 }
 

@@ -128,7 +128,7 @@ std::uint64_t FragmentRead::RequestBytes() const {
   constexpr std::size_t kMaxNumberBytes = 10;
   constexpr std::size_t kFixedNumbers = 6;  // Of the request, and again of each part.
   std::size_t numbers = kFixedNumbers;
-  std::size_t other_bytes = 0;
+  std::size_t other_bytes = 2 * sizeof(wire::WayBack);
   for (const Slice& slice : slices) {
     const geometry::Strided& source = slice.part->source;
     const std::size_t part_numbers = kFixedNumbers + 3 * source.axes.size();

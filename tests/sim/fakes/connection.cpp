@@ -52,6 +52,7 @@ class Connection::Handle final : public io::Channel {
   }
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
     if (UndeliveredBytes() == 0) return std::nullopt;
+    if (end_.site.host->link.queues_beyond_host) return 0;
     std::size_t bytes = 0;
     for (const Packet& packet : connection_->PeerOf(end_).inbound) {
       if (packet.leaves > connection_->scheduler_.Now()) bytes += packet.bytes.size();
@@ -117,6 +118,7 @@ void Connection::Transmit(End& from) {
     Launch(from, NextPacket(from));
     if (TotalBytes(from.unsent.front().body) > 0) {
       if (PeerOf(from).inbound.back().kind == Packet::Kind::kHead) continue;
+      if (from.site.host->link.queues_beyond_host) continue;
       ScheduleTransmit(from, from.site.host->sending_until);
       return;
     }

@@ -22,6 +22,8 @@ struct Link {
   // If set, a switch joins the hosts. Each link then has its own rate, and packets queue again at
   // the receiver's port, which holds so many bytes and loses the rest.
   std::uint64_t port_bytes = 0;
+  // What the host sends queues in one line, where its kernel cannot see it.
+  bool queues_beyond_host = false;
 };
 
 // How long a connection is held up by a partition or a lost machine before it fails.

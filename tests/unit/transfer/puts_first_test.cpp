@@ -20,9 +20,13 @@ struct Layout {
   std::uint64_t port_bytes = 8 * kMiB;
   Duration latency = 50us;
   std::int64_t drift_ppm = 0;  // Of the ranks' clocks.
+  bool beyond_host = false;
 
   [[nodiscard]] sim::Link LinkOf(std::uint64_t bytes_per_s) const {
-    return {.latency = latency, .bytes_per_s = bytes_per_s, .port_bytes = port_bytes};
+    return {.latency = latency,
+            .bytes_per_s = bytes_per_s,
+            .port_bytes = port_bytes,
+            .queues_beyond_host = beyond_host};
   }
 };
 
@@ -175,6 +179,66 @@ TEST(PutsFirst, ANodesCardIsBusyAndItsQueueShortHoweverManyHostsRead) {
   site.rig.world().RunFor(200ms);
   EXPECT_GT(site.ReadRateFor(300ms), 0.8 * kSiteNodes * Layout().node_bytes_per_s);
   EXPECT_LT(site.SmallPutTime(), 3ms);
+}
+
+// With no pace, the readers get three quarters of the links, and a small put takes 13 ms.
+TEST(PutsFirst, AQueueBeyondTheNodesHostIsShortenedAtNoCostToReaders) {
+  Site site({.beyond_host = true});
+  site.StartReaders();
+  site.rig.world().RunFor(300ms);
+  EXPECT_GT(site.ReadRateFor(300ms), 0.72 * kSiteNodes * Layout().node_bytes_per_s);
+  EXPECT_LT(site.SmallPutTime(), 9ms);
+}
+
+// Each host's replies queue at its own port, so no pace suits both.
+TEST(PutsFirst, ASlowHostDoesNotSetThePaceForAFastOne) {
+  Site site({.reader_hosts = 2, .rank_bytes_per_s = 400 * kMiB});
+  site.rig.world().network().SetLink("reader1", Layout().LinkOf(20 * kMiB));
+  site.StartReaders();
+  site.rig.world().RunFor(300ms);
+  EXPECT_GT(site.ReadRateFor(700ms), 0.9 * 420 * kMiB);
+}
+
+TEST(PutsFirst, AGroupThatCatchesUpDoesNotHoldUpItsHostsOtherReaders) {
+  Rig rig({.nodes = kSiteNodes,
+           .policy = {},
+           .arena_bytes = 32 * kMiB,
+           .link = {.bytes_per_s = 200 * kMiB}});
+  const Bytes bytes = rig.RandomBytes(2 * kMiB);
+  struct Reader {
+    Rig::Client client;
+    Bytes got;
+    std::unique_ptr<Transfer> transfer{};
+    int steps = 0;
+  };
+  std::deque<Reader> readers;
+  std::function<void(Reader&, const GetJob&)> read = [&](Reader& reader, const GetJob& job) {
+    reader.transfer = reader.client.path->Get(job, [&, job](const Status& status) {
+      EXPECT_TRUE(status);
+      ++reader.steps;
+      read(reader, job);
+    });
+  };
+  const auto start = [&](std::string_view group, Generation step, int ranks) {
+    PutJob put = PutOf(bytes);
+    put.generation = step;
+    const Result<StoredPut> stored =
+        rig.Await<StoredPut>([&](auto done) { return rig.path().Put(put, done); });
+    ASSERT_TRUE(stored);
+    for (int rank = 0; rank < ranks; ++rank) {
+      Reader& reader = readers.emplace_back(rig.NewClient(), Bytes(bytes.size()));
+      GetJob job = GetOf(stored->placement, reader.got);
+      job.generation = step;
+      job.errand = std::make_shared<Errand>("ocean", group);
+      read(reader, job);
+    }
+  };
+  start("archive", Generation{8}, 4);
+  start("atmosphere", Generation{9}, 4);
+  const int before = readers.front().steps;
+  rig.world().RunFor(800ms);
+  EXPECT_GE(readers.back().steps, 8);
+  EXPECT_GE(readers.front().steps - before, 8);
 }
 
 TEST(PutsFirst, AFastCardIsKeptBusyToo) {

@@ -1,0 +1,57 @@
+# Queues beyond a node's host
+
+**Problem.** [The outlet](puts-first.md) keeps the queue at a node's own card short. Where the narrowest link is a rack's uplink or a switch's port, the kernel sees no queue,
+and readers that caught up made the model's stall 1.8 to 4.1 times as long. Each reader host aims for a queue of its own, of 5 ms and more. Admission and the commit each
+cross that queue about five times, and every acknowledgement of a fragment crosses it too.
+
+**Choice.** Readers tell the node, with their next request, how long its last large reply queued on the way back. While that is long, the node sends large replies evenly,
+at the rate that keeps the queue at 1.8 ms, or 0.6 ms beside puts. Reads wait in the outlet's line instead, where they hold up no put.
+
+## What was not built
+
+- **A shorter aim at the readers.** A reply of 256 KiB takes 1.4 ms of a node's link. Requests that many hosts make independently cannot fill a link with a queue of one.
+- **A bound on unacknowledged bytes.** It [starved readers](pacing-replies.md) before, since their acknowledgements stand behind the puts.
+- **Pacing only beside puts.** Admission comes before the first fragment, so the queue must be short already.
+
+## The rule
+
+`store::Pace` is shared by a node's threads, one for each card.
+
+1. With no pace, it surveys what it sends for 24 ms. If the queue was 1.5 ms over the aim, it starts at 1.2 times that rate.
+2. Each report corrects the rate in proportion to the queue's excess, and moves the estimate of the link two thirds as fast. Both slow down when reports come late.
+3. The rate grows faster for a host that meets no queue, so a slow host does not set the pace for a fast one.
+4. It also grows faster where the line is long. Behind a shared uplink, the node with the slowest pace otherwise holds all readers up while the link idles.
+5. It never goes below 0.6 of the survey. A queue that outlasts such a cut is not the node's, and the pace is lifted for up to 8 s.
+
+## Figures
+
+They are from `bench/catch_up.py`, one run each, at real-time priority on a machine with a load of 90 to 500. "Uplink" is `--uplink-mbit 8000 --node-mbit 5000`, and "own link" is `--beyond-host`.
+A stall is over the calm one, which stayed at 152 to 155 ms and 197 to 207 ms throughout. The second figure is with a host lost, and is of a single put.
+The settings are switches in [a patch](alternatives/flow/pace-switches.patch).
+
+| | Own link, 2 reader hosts | 12 | Uplink, 12 | Calm read, ms: uplink, 2 hosts | A lone host that fills its own link |
+|---|---|---|---|--:|--:|
+| No pace | 1.88; 2.22 | 2.4 to 2.8, earlier | 4.06; 4.89 | 166 | 132 |
+| One aim of 1.5 ms, from the survey's rate, without rule 4 | 1.29; 1.64 | 1.26; 1.84 | 1.19; 1.85 | 187 | 149 |
+| From 1.3 times that rate, with rule 4 | | | | 173 | 135 |
+| That, with an aim of 2.5 ms | | | | 166 | 134 |
+| Aims of 2.3 and 0.9 ms, and quick growth | 1.50; 2.10 | | 1.34; 2.15 | | |
+| 1.8 and 0.9, and growth a quarter to half as quick | 1.34; 2.15 | | 1.22; 2.35 | | |
+| 1.8 and 0.6, slower still, and a slack pace is kept for 1 s | 1.28; 1.57 | 1.27; 2.94 | 1.20; 4.00 | 173 | 135 |
+| That, and a pace that keeps the queue short stays at its floor | 1.24; 1.89 | 1.29; 2.40 | 1.18; 2.54 | | |
+| **That, from 1.2 times the survey, with the estimate at two thirds of the correction and not a quarter** | 1.18; 1.81 | 1.28; 1.48 | 1.39; 2.51 | 173 | 137 |
+| 1.4 and 0.5, and slower again | 1.24; 1.59 | | | 182 | 140 |
+
+The readers caught up in 1.01 to 1.07 times what the links allow. The last row costs short reads 6 to 10%. With the queues at the nodes' own cards the stall is as it was: 1.15 against 1.13.
+
+The first design cost short reads an eighth. A trace showed that the surveys of nodes behind one uplink differed by a half, and that the queue then stood at 0.4 ms for 80 ms while the
+slowest pace crept up. My guess that growth should simply be quick was wrong too: it overshoots, and the puts pay.
+
+## What is left
+
+- With a host lost the stall is 1.5 to 2.5, against a goal of 1.5. The cause was not traced. Rebuilds come in bursts, and the first design, which started lower, did better.
+- A read of 0.15 s that fills a shared uplink, or a lone host's own link, is 2 to 4% slower.
+- A queue that moves from node to node within tens of milliseconds outruns the pace, whose survey then overrates the link. In the simulator, twelve readers' gets of 3 MiB do that.
+  A small put beside them takes 13.5 ms with no pace. With one it takes 7.7 ms if they are on two hosts, and 11 to 12.5 at every setting tried if they are on twelve. I had hoped for 5.
+- While puts fill a shared uplink without pause, two reader hosts got only 40% of it the other way, with or without a pace.
+- A queue that never empties is slowly taken for the clocks' drift, at 0.2 ms a second. A pace on a fast link may then let it grow again. No run read for that long without a gap.
