@@ -185,7 +185,7 @@ def measure(options: argparse.Namespace) -> dict[str, object]:
         shares.append((held / alone, background / alone))
     held, background = np.median(shares, axis=0).round(3)
     return {
-        "wall": statistics.median(ratios),
+        "wall": round(statistics.median(ratios), 3),
         "turns": ratios,
         "held": held,
         "background": background,

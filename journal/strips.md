@@ -47,6 +47,9 @@ On a quiet machine, one run with strips gave 1.13 for the column, 6.7 for the pr
 
 **A level costs twice as much as before,** since it is in every strip of its fragment, and a section a fifth more. That was accepted: the level's loss is 6 ms, and the column's gain 50.
 
+On a quiet machine, 16 ranks put these fields over 12.5 Gbit/s in 0.223, 0.230 and 0.230 s, and noise in 0.568. That is 0.405 of it, where [earlier runs](packing.md) had 0.42 and the goal is 0.39.
+The link is still the limit, and the choice of when to pack still sends some fragments raw, presumably.
+
 Rows of 25 elements made the sum between rows slow, since each load straddled two fresh stores. It was 11% of the data threads' time. Such a row now stays in registers.
 By itself that took a section from 89 to 93 ms to 81 to 91, which is within this machine's noise.
 
