@@ -10,12 +10,12 @@ namespace {
 constexpr std::size_t kFanOut = 8;
 constexpr std::size_t kShortestRun = 32;
 
-bool Meet(BoxIndex::Ranges a, BoxIndex::Ranges b) {
-  bool meet = true;
-  for (std::size_t axis = 0; axis < a.size(); ++axis) {
-    meet &= (a[axis].low < b[axis].high) & (b[axis].low < a[axis].high);
+std::vector<NumberedBox> Numbered(std::size_t axes, BoxIndex::Ranges boxes, const auto& number_at) {
+  std::vector<NumberedBox> numbered(boxes.size() / axes);
+  for (std::uint32_t at = 0; at < numbered.size(); ++at) {
+    numbered[at] = {&boxes[at * axes], number_at(at)};
   }
-  return meet;
+  return numbered;
 }
 
 // The axis on which the corners differ in the highest bit decides.
@@ -93,25 +93,80 @@ void BoxIndex::Bound(Run& run) const {
   }
 }
 
-void BoxIndex::ForEachMeeting(Ranges box, const std::function<void(std::size_t)>& visit) const {
+std::size_t BoxIndex::ForEachMeeting(Ranges box,
+                                     const std::function<void(std::size_t)>& visit) const {
+  std::size_t work = 0;
   for (const Run& run : runs_) {
-    Search(run, run.bounds.size(), 0, run.bounds.back().size() / axes_, box, visit);
+    work += Search(run, run.bounds.size(), 0, run.bounds.back().size() / axes_, box, visit);
   }
-  Search(newest_, 0, 0, newest_.numbers.size(), box, visit);
+  return work + Search(newest_, 0, 0, newest_.numbers.size(), box, visit);
 }
 
 // Level 0 is the boxes themselves.
-void BoxIndex::Search(const Run& run, std::size_t level, std::size_t first, std::size_t count,
-                      Ranges box, const std::function<void(std::size_t)>& visit) const {
+std::size_t BoxIndex::Search(const Run& run, std::size_t level, std::size_t first,
+                             std::size_t count, Ranges box,
+                             const std::function<void(std::size_t)>& visit) const {
   const std::vector<Range>& boxes = level == 0 ? run.boxes : run.bounds[level - 1];
+  std::size_t work = count;
   for (std::size_t index = first; index < first + count; ++index) {
-    if (!Meet(At(boxes, index), box)) continue;
+    if (!Meet(axes_, At(boxes, index).data(), box.data())) continue;
     if (level == 0) {
       visit(run.numbers[index]);
     } else {
-      Search(run, level - 1, index * kFanOut, kFanOut, box, visit);
+      work += Search(run, level - 1, index * kFanOut, kFanOut, box, visit);
     }
   }
+  return work;
+}
+
+bool BoxIndex::SearchIsCheaperThanJoin(Ranges boxes) const {
+  constexpr std::size_t kSampled = 16;
+  constexpr std::size_t kJoinWorkPerBox = 32;
+  const std::size_t count = boxes.size() / axes_;
+  if (count <= 4 * kSampled) return true;
+  std::size_t work = 0;
+  for (std::size_t sample = 0; sample < kSampled; ++sample) {
+    const std::size_t at = (2 * sample + 1) * count / (2 * kSampled);
+    work += ForEachMeeting(boxes.subspan(at * axes_, axes_), [](std::size_t /*number*/) {});
+  }
+  return work / kSampled * count <= kJoinWorkPerBox * (count + added_);
+}
+
+bool BoxIndex::FindMeeting(Ranges boxes, const AcceptPair& accept) const {
+  bool found = false;
+  if (SearchIsCheaperThanJoin(boxes)) {
+    for (std::uint32_t at = 0; at < boxes.size() / axes_ && !found; ++at) {
+      ForEachMeeting(boxes.subspan(at * axes_, axes_),
+                     [&](std::size_t number) { found = found || accept(at, number); });
+    }
+    return found;
+  }
+  std::vector<NumberedBox> ours = Numbered(axes_, boxes, std::identity());
+  const auto meets = [&](const Run& run) {
+    // In pieces, so that it takes little memory however many there are.
+    constexpr std::size_t kAtOnce = std::size_t{1} << 16U;
+    for (std::size_t first = 0; first < run.numbers.size() && !found; first += kAtOnce) {
+      const std::size_t count = std::min(kAtOnce, run.numbers.size() - first);
+      std::vector<NumberedBox> theirs =
+          Numbered(axes_, Ranges(run.boxes).subspan(first * axes_, count * axes_),
+                   [&](std::size_t at) { return run.numbers[first + at]; });
+      found = JoinBoxes(axes_, ours, theirs, accept);
+    }
+    return found;
+  };
+  return std::ranges::any_of(runs_, meets) || meets(newest_);
+}
+
+std::optional<std::pair<std::uint32_t, std::uint32_t>> FindOverlap(std::size_t axes,
+                                                                   BoxIndex::Ranges boxes) {
+  std::vector<NumberedBox> ours = Numbered(axes, boxes, std::identity());
+  std::vector<NumberedBox> again = ours;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> pair;
+  JoinBoxes(axes, ours, again, [&](std::uint32_t one, std::uint32_t other) {
+    if (one != other) pair = std::minmax(one, other);
+    return pair.has_value();
+  });
+  return pair;
 }
 
 }  // namespace sluice::geometry

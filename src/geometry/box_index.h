@@ -3,8 +3,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
+
+#include "geometry/box_join.h"
 
 namespace sluice::geometry {
 
@@ -13,17 +17,18 @@ namespace sluice::geometry {
 // at run time.
 class BoxIndex {
  public:
-  struct Range {
-    std::uint64_t low = 0;
-    std::uint64_t high = 0;  // one past
-  };
+  using Range = geometry::Range;
   using Ranges = std::span<const Range>;  // One for each axis, none empty.
 
   explicit BoxIndex(std::size_t axes) : axes_(axes) {}
 
   // Boxes are numbered from 0 in the order added.
   void Add(Ranges box);
-  void ForEachMeeting(Ranges box, const std::function<void(std::size_t)>& visit) const;
+  // Gives its work, in comparisons.
+  std::size_t ForEachMeeting(Ranges box, const std::function<void(std::size_t)>& visit) const;
+  // For many boxes, one after the other, which are numbered from 0. Offers each with every one here
+  // that it meets, until a pair is accepted, and says whether one was.
+  bool FindMeeting(Ranges boxes, const AcceptPair& accept) const;
 
  private:
   struct Run {
@@ -40,13 +45,18 @@ class BoxIndex {
   [[nodiscard]] Run Sorted(const Run& run) const;
   [[nodiscard]] Run Merged(const Run& first, const Run& second) const;
   void Bound(Run& run) const;
-  void Search(const Run& run, std::size_t level, std::size_t first, std::size_t count, Ranges box,
-              const std::function<void(std::size_t)>& visit) const;
+  [[nodiscard]] bool SearchIsCheaperThanJoin(Ranges boxes) const;
+  std::size_t Search(const Run& run, std::size_t level, std::size_t first, std::size_t count,
+                     Ranges box, const std::function<void(std::size_t)>& visit) const;
 
   std::size_t axes_;
   std::uint32_t added_ = 0;
   std::vector<Run> runs_;  // The longest first.
   Run newest_;             // In no order, and with no bounds.
 };
+
+// Two of these boxes that meet, if any do. The lower number is first.
+[[nodiscard]] std::optional<std::pair<std::uint32_t, std::uint32_t>> FindOverlap(
+    std::size_t axes, BoxIndex::Ranges boxes);
 
 }  // namespace sluice::geometry

@@ -99,20 +99,17 @@ std::optional<std::pair<std::uint32_t, std::uint32_t>> BoxList::FindOverlap() co
     last = std::move(box);
   }
   if (ascending != 0) return std::nullopt;
+  if (axes == 0) return {{0, 1}};
 
-  std::vector<geometry::BoxIndex::Range> ranges(std::max<std::size_t>(axes, 1), {0, 1});
-  geometry::BoxIndex earlier(ranges.size());
+  std::vector<geometry::Range> ranges;
+  ranges.reserve(size() * axes);
   for (std::uint32_t index = 0; index < size(); ++index) {
     const Box box = (*this)[index];
     for (std::size_t axis = 0; axis < axes; ++axis) {
-      ranges[axis] = {box.start[axis], box.start[axis] + box.count[axis]};
+      ranges.push_back({box.start[axis], box.start[axis] + box.count[axis]});
     }
-    std::size_t first = index;
-    earlier.ForEachMeeting(ranges, [&](std::size_t other) { first = std::min(first, other); });
-    if (first < index) return {{first, index}};
-    earlier.Add(ranges);
   }
-  return std::nullopt;
+  return geometry::FindOverlap(axes, ranges);
 }
 
 void Cutting::ForEachPatch(std::uint32_t index, std::uint32_t first, std::uint32_t end,

@@ -172,6 +172,29 @@ void Tiling::ForEachOverlap(std::uint32_t first, std::uint32_t end, const Box& b
   });
 }
 
+std::optional<std::uint32_t> Tiling::FindOverlap(const Cutting& cutting) const {
+  if (indexed_.empty()) return std::nullopt;
+  const std::uint32_t first = cutting.first_array();
+  const std::uint32_t end = cutting.end_array();
+  std::vector<geometry::Range> boxes;
+  boxes.reserve(cutting.boxes() * axes());
+  for (std::uint32_t box = 0; box < cutting.boxes(); ++box) {
+    const Ranges ranges = RangesOf(first, end, cutting.BoxAt(box), axes());
+    boxes.insert(boxes.end(), ranges.begin(), ranges.end());
+  }
+  Opened opened;
+  std::optional<std::uint32_t> found;
+  index_.FindMeeting(boxes, [&](std::uint32_t box, std::uint32_t number) {
+    // The index knows only the first and the last array of each.
+    VisitIndexed(indexed_[number], first, end, opened, [&](Slot /*slot*/, const Patch& theirs) {
+      cutting.ForEachPatch(box, theirs.first_array, theirs.first_array + theirs.arrays,
+                           [&](const Patch& /*ours*/) { found = box; });
+    });
+    return found.has_value();
+  });
+  return found;
+}
+
 std::optional<std::uint32_t> Tiling::ForSomeOverlaps(const Patch& wanted, std::uint32_t from,
                                                      std::int64_t& effort,
                                                      const Visit& visit) const {

@@ -70,9 +70,11 @@ class Tiling {
   // Each stored patch that meets the box in any of the arrays [first, end).
   void ForEachOverlap(std::uint32_t first, std::uint32_t end, const Box& box,
                       const Visit& visit) const;
-  // The same in pieces, by the boxes' places in the index, which are the same on every replica. It
-  // begins at `from`, and takes its work from `effort`, at 1 a patch. If that runs out, it gives
-  // the place at which to go on.
+  // One of the cutting's boxes that overlaps a stored patch, if any does.
+  [[nodiscard]] std::optional<std::uint32_t> FindOverlap(const Cutting& cutting) const;
+  // ForEachOverlap in pieces, by the boxes' places in the index, which are the same on every
+  // replica. It begins at `from`, and takes its work from `effort`, at 1 a patch. If that runs out,
+  // it gives the place at which to go on.
   [[nodiscard]] std::optional<std::uint32_t> ForSomeOverlaps(const Patch& wanted,
                                                              std::uint32_t from,
                                                              std::int64_t& effort,

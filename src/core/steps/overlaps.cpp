@@ -47,10 +47,12 @@ struct Comparison {
   bool met = false;
   std::optional<BoxClash> clash{};
 
-  // It ends after the first box that meets any.
+  // It ends after one box that meets any.
   void Run(const Boxes& boxes) {
     for (const Cutting& cutting : boxes.cuttings) {
-      for (std::uint32_t box = 0; box < cutting.boxes() && !met; ++box) Compare(cutting, box);
+      const std::optional<std::uint32_t> box = cutting.list ? tiles.FindOverlap(cutting) : 0;
+      if (box) Compare(cutting, *box);
+      if (met) return;
     }
   }
 

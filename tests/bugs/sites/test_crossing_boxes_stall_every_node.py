@@ -2,11 +2,7 @@
 for seconds, so a put of 16 bytes to another stream fails with `unavailable` in a healthy cluster.
 
 Trigger: valid puts within the limits: eight ranks with 30,000 disjoint lines of four elements each,
-along different axes of one array of 8 axes. That is contrived, but one put of 54,000 such lines in
-three axes already takes 1.6 s. Each rank's put takes longer than the last.
-Cause: src/core/steps/overlaps.cpp, `Comparison::Run`, searches the step's index for every box
-within one entry, with no bound. src/geometry/box_index.cpp groups boxes by their corners, so for
-mixed directions its bounds prune little, and the work is nearly quadratic.
+along different axes of one array of 8 axes.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +11,7 @@ from functools import partial
 import numpy as np
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 AXES, SIDE, LENGTH, RANKS, LINES = 8, 8, 4, 8, 30_000
 
@@ -34,7 +30,6 @@ def lines(directions: int) -> list[sluice.Piece]:
     return pieces
 
 
-@open_bug("crossing_boxes_stall_every_node", by_chance=True)
 def test_crossing_boxes_stall_every_node(lab: Lab, trigger: bool) -> None:
     cluster, pieces = lab.up("--memory", "1GiB", "--threads", 1), lines(AXES if trigger else 1)
     array = sluice.Array("a", "uint8", (SIDE,) * AXES, fill=0)
@@ -57,6 +52,4 @@ def test_crossing_boxes_stall_every_node(lab: Lab, trigger: bool) -> None:
         error = error or error_of(partial(reader.release, step))
         step += 1
     expect(error is None, f"another stream's call failed: {error}")
-    assert putting.exception() is None or (
-        trigger and isinstance(putting.exception(), sluice.errors.TooLargeError)
-    )
+    putting.result()

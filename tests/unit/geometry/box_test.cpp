@@ -108,6 +108,56 @@ TEST(BoxIndex, FindsEachMeetingBoxOnceAtEverySize) {
   }
 }
 
+TEST(BoxIndex, OffersEachMeetingPairOfManyBoxesOnce) {
+  using Pairs = std::multiset<std::pair<std::uint32_t, std::uint32_t>>;
+  sim::Rng rng(4);
+  for (int trial = 0; trial < 24; ++trial) {
+    const std::size_t axes = rng.OneOf({1, 2, 3, 9});
+    const int longest = rng.OneOf({2, 10, 40});
+    const auto draw = [&](std::size_t count) {
+      std::vector<Range> boxes;
+      while (boxes.size() < count * axes) {
+        std::ranges::copy(RangesOf(RandomBox(rng, axes, 40, longest)), std::back_inserter(boxes));
+      }
+      return boxes;
+    };
+    const std::vector<Range> ours = draw(rng.OneOf({3, 70, 300}));
+    const std::vector<Range> theirs = draw(rng.OneOf({1, 100, 500}));
+    BoxIndex index(axes);
+    Pairs expected;
+    for (std::uint32_t their = 0; their < theirs.size() / axes; ++their) {
+      index.Add({&theirs[their * axes], axes});
+      for (std::uint32_t our = 0; our < ours.size() / axes; ++our) {
+        if (Meet(axes, &ours[our * axes], &theirs[their * axes])) expected.emplace(our, their);
+      }
+    }
+    Pairs offered;
+    EXPECT_FALSE(index.FindMeeting(ours, [&](std::uint32_t our, std::uint32_t their) {
+      offered.emplace(our, their);
+      return false;
+    }));
+    ASSERT_TRUE(offered == expected) << "trial " << trial;
+    EXPECT_EQ(index.FindMeeting(ours, [](auto, auto) { return true; }), !expected.empty());
+  }
+}
+
+TEST(BoxIndex, FindsTheOneOverlapAmongLinesThatCross) {
+  constexpr std::uint64_t kSide = 40;
+  std::vector<Range> lines;  // Along each axis, in planes of its own.
+  for (std::uint64_t a = 0; a < kSide; a += 2) {
+    for (std::uint64_t b = 0; b < kSide; b += 2) {
+      const Range all{0, kSide};
+      lines.insert(lines.end(), {all, {a, a + 1}, {b + 1, b + 2}});
+      lines.insert(lines.end(), {{a + 1, a + 2}, all, {b, b + 1}});
+      lines.insert(lines.end(), {{a, a + 1}, {b + 1, b + 2}, all});
+    }
+  }
+  EXPECT_FALSE(FindOverlap(3, lines));
+  const auto last = static_cast<std::uint32_t>(lines.size() / 3);
+  lines.insert(lines.end(), {{17, 18}, {0, 1}, {1, 2}});
+  EXPECT_EQ(FindOverlap(3, lines), std::pair(0U, last));
+}
+
 TEST(Box, FindingHolesTakesNoTimeThatGrowsWithTheSquareOfTheCovers) {
   constexpr std::uint64_t kRuns = 20'000;
   std::vector<Box> bands;  // Two sorted runs, as from levels that were put apart.
