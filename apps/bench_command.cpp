@@ -116,7 +116,6 @@ Result<bench::Workload> LoadWorkload(const Arguments& arguments) {
   bench::ClusterSize& cluster = workload->cluster;
   cluster = {.nodes = arguments.nodes.value_or(cluster.nodes),
              .memory = arguments.memory.value_or(cluster.memory),
-             .ledger_memory = cluster.ledger_memory,
              .flash = arguments.flash.value_or(cluster.flash),
              .flash_bytes_per_s = arguments.flash_rate.value_or(cluster.flash_bytes_per_s)};
   return workload;

@@ -141,7 +141,6 @@ class Up {
         {"--survive", now.policy.survive_rack == old.policy.survive_rack},
         {"--metrics-port", now.metrics_port == old.metrics_port},
         {"--memory", now.memory == old.memory},
-        {"--ledger-memory", now.ledger_memory == old.ledger_memory},
         {"--flash", now.flash == old.flash},
         {"--flash-rate", now.flash_bytes_per_s == old.flash_bytes_per_s},
         {"--threads", now.threads == old.threads},

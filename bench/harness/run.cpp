@@ -40,7 +40,6 @@ Result<std::unique_ptr<Testbed>> StartTestbed(const Workload& workload, const Ru
   return Testbed::Start(options.scratch, options.logs,
                         {.nodes = workload.cluster.nodes,
                          .memory = workload.cluster.memory,
-                         .ledger_memory = workload.cluster.ledger_memory,
                          .flash = workload.cluster.flash,
                          .flash_bytes_per_s = workload.cluster.flash_bytes_per_s,
                          .policy = options.policy,

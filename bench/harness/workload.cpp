@@ -55,9 +55,6 @@ ClusterSize ReadCluster(Field field) {
   ClusterSize cluster;
   cluster.nodes = field.Member("nodes").Whole(3, kMaxNodes);
   cluster.memory = field.Member("memory").Quantity(ParseSize);
-  if (auto ledger = field.OptionalMember("ledger_memory")) {
-    cluster.ledger_memory = ledger->Quantity(ParseSize);
-  }
   if (auto flash = field.OptionalMember("flash")) cluster.flash = flash->Quantity(ParseSize);
   if (auto rate = field.OptionalMember("flash_rate")) {
     cluster.flash_bytes_per_s = rate->Quantity(ParseRate);

@@ -34,7 +34,6 @@ inline std::uint64_t Along(const Extents& values, std::size_t axis, std::size_t 
 struct ClusterSize {
   std::uint32_t nodes = 0;
   std::uint64_t memory = 0;
-  std::uint64_t ledger_memory = 0;  // 0: the usual share of `memory`.
   std::uint64_t flash = 0;
   std::uint64_t flash_bytes_per_s = 0;
 };

@@ -18,4 +18,4 @@ With fewer disks than that the ledger's own copy cannot be written either, and r
 
 **A related fault.** `durable` took a holder's first word for good, even after its file had been deleted and could not be written again. A holder now says when its pages are off its disk, and `durable` counts the disks.
 
-**Tests.** `test_catalogs_with_nowhere_to_go`, and in `CatalogsTest`, `RepairGoesOnThoughTooFewDisksWork` and `AStepIsNotDurableWhileItsPagesCannotBeWrittenAgain`.
+**Tests.** In `CatalogsTest`, `RepairGoesOnThoughTooFewDisksWork` and `AStepIsNotDurableWhileItsPagesCannotBeWrittenAgain`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_monitor_backlog_refuses_writers`.
+**Tests.** `FullLedger.OfAMonitorsStepsTakesAModelsWriters`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_skipped_newest_step_is_never_freed`.
+**Tests.** `FullLedger.OfAMonitorsStepsKeepsOnlyTheNewestOfAnotherStream`.

@@ -31,9 +31,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StripePolicy, data, parity, min_fragment_byte
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, nodes, memory, ledger_memory, flash,
-                                   flash_bytes_per_s, policy, threads, hosts, flash_dir, memory_dir,
-                                   metrics_port, temporary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, nodes, memory, flash, flash_bytes_per_s, policy,
+                                   threads, hosts, flash_dir, memory_dir, metrics_port, temporary)
 
 namespace {
 
@@ -70,9 +69,7 @@ const std::string& RackOf(const LocalOptions& options, NodeId node) {
 
 // Each node sees room for itself, and they allocate at the same moment.
 Status CheckArenasFit(const LocalOptions& options, const MemoryRoom& room) {
-  const auto fixed =
-      options.ledger_memory != 0 ? std::optional(options.ledger_memory) : std::nullopt;
-  const auto shares = node::ShareMemory(options.memory, options.nodes, fixed);
+  const auto shares = node::ShareMemory(options.memory, options.nodes);
   if (!shares || shares->arena_bytes <= room.free / options.nodes) return {};
   const std::string leftovers = NameLeftovers(options.MemoryPlace(), "");
   return Fail(Code::kTooLarge,
@@ -351,7 +348,6 @@ std::vector<std::string> LocalCluster::CommandLine(NodeId node) const {
   add("--data-port", ports_[2 * node + 1]);
   add("--memory", options_.memory);
   add("--flash", options_.flash);
-  if (options_.ledger_memory != 0) add("--ledger-memory", options_.ledger_memory);
   if (options_.flash_bytes_per_s != 0) add("--flash-rate", options_.flash_bytes_per_s);
   if (options_.threads != 0) add("--threads", options_.threads);
   if (!options_.hosts.empty()) add("--host", options_.hosts[node % options_.hosts.size()]);

@@ -20,7 +20,6 @@ namespace sluice::launch {
 struct LocalOptions {
   std::uint32_t nodes = 3;
   std::uint64_t memory = 128 * kMiB;    // 0: a share of the machine, up to 1 GiB.
-  std::uint64_t ledger_memory = 0;      // Part of `memory`. 0: the usual share.
   std::uint64_t flash = 0;              // 0 turns spilling off.
   std::uint64_t flash_bytes_per_s = 0;  // 0: as fast as the device.
   StripePolicy policy{};

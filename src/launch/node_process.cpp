@@ -376,15 +376,11 @@ class NodeProcess {
     }
     record_.memory = options_.memory.value_or(record_.memory);
     if (Status fits = CheckMemory(record_.memory, 1, limit); !fits) return fits;
-    const auto shares =
-        node::ShareMemory(record_.memory, cluster_.founders.size(), options_.ledger_memory);
+    const std::size_t founders = cluster_.founders.size();
+    const auto shares = kept ? node::SharesAround(*arena_bytes, record_.memory, founders)
+                             : node::ShareMemory(record_.memory, founders);
     if (!shares) return Fail(shares.error());
     shares_ = *shares;
-    if (kept && *arena_bytes != shares_.arena_bytes) {
-      return Fail(Code::kConflict,
-                  "this node holds data under another --ledger-memory, or from another release: "
-                  "start it as before, and drain it first");
-    }
     if (io::LargestFileBytes() < shares_.arena_bytes) {
       return Fail(
           Code::kTooLarge,
@@ -540,7 +536,6 @@ class NodeProcess {
                             .pid = ::getpid(),
                             .data_dirs = {record_.memory_folder},
                             .ledger_bytes = shares_.ledger_bytes,
-                            .lends_to_ledger = !options_.ledger_memory,
                             .flash_bytes = options_.flash,
                             .flash_bytes_per_s = options_.flash_bytes_per_s,
                             .threads_with_scratch = node::DataThreadsFor(record_.memory)};

@@ -35,7 +35,6 @@ struct NodeOptions {
   std::uint16_t metrics_port = 0;  // 0: none.
 
   std::optional<std::uint64_t> memory;  // Empty: as in the last run, else a share of the machine.
-  std::optional<std::uint64_t> ledger_memory;  // Part of `memory`. Empty: the usual share.
   std::uint64_t flash = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::optional<Timeout> accept_loss_after{};  // In place of the cluster file's.

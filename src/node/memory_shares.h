@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "base/basics.h"
 
@@ -16,11 +15,13 @@ struct MemoryShares {
   std::uint64_t ledger_bytes = 0;
   std::uint64_t arena_bytes = 0;
 };
-// With no `ledger_bytes`, the ledger's share is enough for thousands of ranks, and grows with the
-// cluster, as their number does. The arena must keep the size that earlier releases gave it, or
-// their nodes could not be upgraded in place.
-[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders,
-                                               std::optional<std::uint64_t> ledger_bytes);
+// The ledger's share is enough for thousands of ranks, and grows with the cluster, as their number
+// does. The arena keeps the size that earlier releases gave it.
+[[nodiscard]] Result<MemoryShares> ShareMemory(std::uint64_t memory, std::size_t founders);
+// For an arena that holds data. Releases before 0.6.0 could be told to give the ledger another
+// share, which it then keeps for as long as that arena lasts.
+[[nodiscard]] Result<MemoryShares> SharesAround(std::uint64_t arena_bytes, std::uint64_t memory,
+                                                std::size_t founders);
 
 // How many data threads may have a heap of their own, since each heap keeps some of what it freed.
 [[nodiscard]] constexpr std::size_t DataHeapsFor(std::uint64_t memory) {

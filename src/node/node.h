@@ -45,7 +45,7 @@ struct NodeConfig {
   std::int64_t pid = 0;
   std::vector<std::string> data_dirs;
   std::uint64_t ledger_bytes = 0;
-  bool lends_to_ledger = false;  // From the arena, when `ledger_bytes` is too little.
+  bool lends_to_ledger = true;  // From the arena. Simulations say no, to fill a ledger soon.
   std::uint64_t flash_bytes = 0;
   std::uint64_t flash_bytes_per_s = 0;
   std::size_t threads_with_scratch = 1;  // Of the data threads.

@@ -14,7 +14,7 @@ using test::Must;
 
 TEST(Workload, ReadsEveryField) {
   const Workload workload = Must(ParseWorkload(Sample(R"({
-    "cluster": {"memory": "1 GiB", "ledger_memory": "8M", "flash": 4096, "flash_rate": "2MiB/s"},
+    "cluster": {"memory": "1 GiB", "flash": 4096, "flash_rate": "2MiB/s"},
     "arrays": [{"name": "a", "dtype": "int32", "shape": [4, 1e2], "every": 3, "copies": 2}],
     "producers": {"grid": [4, 5], "skew": 0.5, "halo": [1, 2], "masked": 0.25, "scatter": 7,
                   "compute_ms": 9, "put_timeout_ms": 11, "lockstep": true, "async": true},
@@ -22,7 +22,6 @@ TEST(Workload, ReadsEveryField) {
                    "region": {"start": [10], "count": [90]}, "whole": true}],
     "queue_limit": 2})")));
   EXPECT_EQ(workload.cluster.memory, kGiB);
-  EXPECT_EQ(workload.cluster.ledger_memory, 8 * kMiB);
   EXPECT_EQ(workload.cluster.flash, 4096);
   EXPECT_EQ(workload.cluster.flash_bytes_per_s, 2 * kMiB);
   ASSERT_EQ(workload.arrays.size(), 2);

@@ -231,7 +231,7 @@ TEST_F(Nodes, TakeOverTheFolderOfADeadLocalCluster) {
   EXPECT_TRUE(Exits(cluster.InFolder("add"), 1, {"that `sluice up` started"}));
 }
 
-TEST_F(Nodes, RefuseOtherStripesOrAnotherLedgerOnARestart) {
+TEST_F(Nodes, RefuseOtherStripesOnARestart) {
   StartJob("100");
   processes.pop_back();
   const auto restart = [&](const std::string& options) {
@@ -239,7 +239,7 @@ TEST_F(Nodes, RefuseOtherStripesOrAnotherLedgerOnARestart) {
     return Process(InJob("100", node + " " + options)).Wait();
   };
   EXPECT_TRUE(Exits(restart("--parity 2"), 1, {"other stripes (8+1)"}));
-  EXPECT_TRUE(Exits(restart("--ledger-memory 20M"), 1, {"--ledger-memory"}));
+  EXPECT_TRUE(Exits(restart("--parity 2 --ledger-memory 20M"), 1, {"has no effect"}));
 }
 
 TEST_F(Nodes, DoNotFoundAnewOverTheirDataWhileTheKeyIsMissing) {

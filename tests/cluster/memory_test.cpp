@@ -260,7 +260,7 @@ TEST_F(Memory, FinelyCutStepsThatFillAtOnceWaitForTheOldest) {
 
 TEST_F(Memory, NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots) {
   constexpr Rank kRanks = 64;  // The records of more would leave the ledger.
-  Start({.nodes = 4, .memory = 72 * kMiB, .ledger_memory = 32 * kMiB});
+  Start({.nodes = 4, .memory = 72 * kMiB});
   Flow flow = NewFlow({.bytes = kRanks * sizeof(std::uint64_t), .producers = kRanks});
   const Step waiting = FillUp(flow);
   for (NodeId node = 0; node < nodes(); ++node) {

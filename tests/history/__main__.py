@@ -35,7 +35,6 @@ CLUSTER_OPTIONS = {
     "flash": "128MiB",
     "flash-rate": None,
     "parity": "1",
-    "ledger-memory": None,
     "hosts": None,
 }
 

@@ -104,6 +104,7 @@ class Admission {
       for (StagedStep* staged : line)
         admitted = (!IsDue(state_, *staged) && Offer(*staged)) || admitted;
     }
+    admitted = admitted || std::ranges::any_of(line, std::bind_front(&Admission::Overtake, this));
     if (std::exchange(dealt_, false)) {
       if (admitted) EndDeal();
       grants().Record(state_);
@@ -129,6 +130,32 @@ class Admission {
     }
     due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(staged, need) == nullptr);
     return false;
+  }
+
+  // A step that its model has skipped may still be put. So a later one has only the room of a
+  // backlog, and no more than leaves the skipped ones theirs once all earlier steps are freed.
+  bool Overtake(const StagedStep* first) {
+    StagedStep* const later = OvertakerOf(state_, *first);
+    if (later == nullptr) return false;
+    const Stream& stream = state_.streams.at(later->stream);
+    const std::int64_t need = prices_->Of(*later).wanted;
+    std::int64_t skipped = 0;
+    std::int64_t behind = need;
+    for (auto live = stream.steps.live.find(first->step); live != stream.steps.live.end(); ++live) {
+      const StagedStep& staged = state_.steps.at(live->second);
+      behind += HeldBy(state_, staged);
+      if (staged.step < later->step && PutsWait(staged)) {
+        skipped = std::max(skipped, prices_->Of(staged).wanted);
+      }
+    }
+    const auto fits = [&] {
+      return !LoanIsUncovered() && behind <= grants().BehindSkipped(*later, skipped) &&
+             grants().QuotaThatHolds(*later, need) == nullptr &&
+             need <= grants().BeyondWindow(*later, need, FreeRoom(state_));
+    };
+    if (!fits() || !TryAdmit(*later, need, fits)) return false;
+    EndDeal();
+    return true;
   }
 
   // For a needed step that the rule does not admit. It first does without its forecast and its

@@ -60,4 +60,22 @@ std::vector<StagedStep*> InLine(State& state) {
   return line;
 }
 
+void NoteOvertaking(const State& state, Stream& stream, Step step, Rank rank) {
+  const std::optional<Generation> in_line = stream.room.in_line.value;
+  if (!in_line) return;
+  const StagedStep& first = state.steps.at(*in_line);
+  if (first.step < step && first.sealed.Lacks(rank)) {
+    stream.room.overtaker = stream.steps.live.at(step);
+  }
+}
+
+StagedStep* OvertakerOf(State& state, const StagedStep& first) {
+  const auto found = state.steps.find(state.streams.at(first.stream).room.overtaker);
+  if (found == state.steps.end() || !first.contents.puts.empty()) return nullptr;
+  StagedStep& later = found->second;
+  const bool waits = later.stream == first.stream && later.step > first.step && !later.complete() &&
+                     later.room_stage() == RoomStage::kWaiting && !later.fill.expired;
+  return waits && !OverQueueLimit(state, later) ? &later : nullptr;
+}
+
 }  // namespace sluice::core

@@ -16,4 +16,10 @@ void SetReservation(State& state, StagedStep& staged, std::optional<std::uint64_
 // The longest-waiting first, but expired ones last.
 [[nodiscard]] std::vector<StagedStep*> InLine(State& state);
 
+// For a step that a writer of this rank has just declared. A writer's calls run in order, so if the
+// step in line lacks that rank, it cannot be finished before this one's put has ended.
+void NoteOvertaking(const State& state, Stream& stream, Step step, Rank rank);
+// The step that may go before this one, which is in line. It may be null.
+[[nodiscard]] StagedStep* OvertakerOf(State& state, const StagedStep& first);
+
 }  // namespace sluice::core

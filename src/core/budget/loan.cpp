@@ -232,7 +232,7 @@ Status FitLedgerTo(State& state, const NodeInfo& joining) {
   }
   return Fail(Code::kTooLarge,
               "node {} is smaller than the others, and cannot hold the {} of records that the "
-              "ledger has or expects; give it their --memory and --ledger-memory, or start it once "
+              "ledger has or expects; give it their --memory, or start it once "
               "steps have been released",
               joining.id, FormatSize(records + other_loans));
 }

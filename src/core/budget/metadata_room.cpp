@@ -214,9 +214,7 @@ std::string MemoryThatWouldDo(const State& state, std::uint64_t bytes, std::int6
   // A step may have over half of the ledger's own share, or of what is added to a node's memory.
   const std::uint64_t more =
       RoundUp(2 * (bytes - std::min(bytes - 1, MostStepMetadata(state, need))), 8 * kMiB);
-  return fmt::format("raise the nodes' {} by {}",
-                     state.lendable_bytes > 0 ? "--memory" : "--memory and --ledger-memory",
-                     FormatSize(more));
+  return fmt::format("raise the nodes' --memory by {}", FormatSize(more));
 }
 
 Status CheckMetadataRoom(const State& state, const std::string& name, const Stream& stream,
@@ -284,7 +282,7 @@ void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::u
   state.PromiseMetadata(staged, promise);
 }
 
-Status MakeRoomForWriter(State& state, const Stream& stream) {
+Status MakeRoomForWriter(State& state, const Stream& stream, Rank rank) {
   const std::set<Step>& unfinished = stream.steps.unfinished;
   const Step next = unfinished.empty() ? stream.End() : *unfinished.begin();
   const auto must_wait = [&] {
@@ -302,12 +300,16 @@ Status MakeRoomForWriter(State& state, const Stream& stream) {
     return Fail(Code::kTooLarge, "nodes cannot track more than {} writers; raise their --memory",
                 stream.writers.leases.size());
   }
-  const bool awaited = stream.writers.leases.size() < stream.newest.participants;
+  const bool is_missing = !unfinished.empty() && ComesFirst(state, stream, next) &&
+                          state.FindLive(stream, next)->sealed.Lacks(rank);
+  const bool awaited = is_missing || stream.writers.leases.size() < stream.newest.participants;
   const auto borrower = awaited || StreamsAreFew(state) ? std::optional(next) : std::nullopt;
   const auto over = [&] {
     return Excess(state.metadata_bytes + kLeasePageMetadata, MetadataBudget(state));
   };
-  if (MakeRoomForCall(state, stream, borrower, over)) return {};
+  if (MakeRoomForCall(state, stream, borrower, over) ||
+      (is_missing && over() <= OwnBudget(state) / 3))
+    return {};
   return must_wait();
 }
 

@@ -47,7 +47,9 @@ namespace sluice::core {
 // For a put that has been recorded. If the step's puts cost more than was foreseen, it keeps more
 // for the rest of them, as far as that is free.
 void SpendPromise(State& state, const Stream& stream, StagedStep& staged, std::uint64_t added);
-[[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream);
+// A rank without which the stream's oldest step cannot be finished may pass the budget, as that
+// step's puts may.
+[[nodiscard]] Status MakeRoomForWriter(State& state, const Stream& stream, Rank rank);
 // Pins go before all else, since only reading frees anything. They are counted at over twice what
 // they take, so they may pass the budget by the ledger's own share, and then borrow.
 [[nodiscard]] Status MakeRoomForPin(State& state, const StagedStep& staged);

@@ -44,6 +44,10 @@ struct StreamRoom {
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;
 
+  // Its last step that a writer declared after passing over one that has no room: see
+  // budget/line.h.
+  Generation overtaker{};
+
   // Its parts of the state's `line`, `windows` and `unknown_sizes`.
   Unsaved<std::optional<Generation>> in_line;
   Unsaved<Load> counted;

@@ -206,6 +206,7 @@ struct Tags<core::Stream> {
     field(1270, stream.readers.marks);  // Version 5 had only the highest, under 642.
     field(1271, stream.lasting_note);
     field(1272, stream.readers.in_mpi_job);
+    field(1360, stream.room.overtaker);
   }
 };
 

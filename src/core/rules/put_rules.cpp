@@ -5,6 +5,7 @@
 
 #include "base/coverage.h"
 #include "base/text.h"
+#include "core/budget/line.h"
 #include "core/budget/loan.h"
 #include "core/budget/metadata_room.h"
 #include "core/budget/pools.h"
@@ -104,6 +105,7 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
     NoteWriterWentOn(context.stream);
   }
   CreateStep(context.state, context.name, step, named.digest, declaration);
+  if (declare.tenure != 0) NoteOvertaking(context.state, context.stream, step, declare.participant);
   for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
   return {};
 }

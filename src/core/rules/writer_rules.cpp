@@ -23,9 +23,9 @@ bool StepsMayNeedTheMemory(const State& state, const Stream& stream) {
   return stream.metadata_bytes > budget / 8 || state.metadata_bytes > budget - budget / 16;
 }
 
-Status MakeRoomForLease(StreamContext& context) {
+Status MakeRoomForLease(StreamContext& context, Rank rank) {
   for (;;) {
-    Status room = MakeRoomForWriter(context.state, context.stream);
+    Status room = MakeRoomForWriter(context.state, context.stream, rank);
     if (room || !SkipAfter(context.state, context.name, room.error())) return room;
   }
 }
@@ -86,8 +86,8 @@ Status OpenRank(StreamContext& context, const SetWriter& open) {
     return Fail(Code::kUnavailable, "rank {} took too long to open; try again", rank);
   }
   if (!holder) {
-    if (Status room = MakeRoomForLease(context); !room) return room;
-  } else if (writers.fenced.size() > kFewWriters && !MakeRoomForLease(context)) {
+    if (Status room = MakeRoomForLease(context, rank); !room) return room;
+  } else if (writers.fenced.size() > kFewWriters && !MakeRoomForLease(context, rank)) {
     return Fail(Code::kBackpressure,
                 "rank {} must wait until the writers that others have replaced are found dead",
                 rank);
@@ -132,7 +132,7 @@ Status Reattach(StreamContext& context, const SetWriter& change) {
   const bool moot = ends ? change.state <= state : state != change.state || stream.closed();
   if (moot || change.dropped) return {};
   if (!stream.writers.leases.Find(rank)) {
-    if (Status room = MakeRoomForLease(context); !room) return room;
+    if (Status room = MakeRoomForLease(context, rank); !room) return room;
   }
   RestoreLease(stream, rank);
   const WriterLease lease = LeaseFor(change, context.state.index, change.tenure);

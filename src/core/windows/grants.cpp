@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <ranges>
 #include <tuple>
 
@@ -19,6 +20,22 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
       std::ranges::next(stream.steps.live.begin(), WindowSteps(stream), stream.steps.live.end());
   return beyond != stream.steps.live.end() && beyond->first <= staged.step &&
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
+}
+
+// Some ranks have sealed an earlier step, and that will be finished without this one, since none of
+// their programs has a missing rank too.
+bool RunsAhead(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  if (stream.steps.unfinished.empty()) return false;
+  const StagedStep& first = *state.FindLive(stream, *stream.steps.unfinished.begin());
+  if (first.step >= staged.step || first.sealed.count == 0 || first.fill.expired) return false;
+  std::map<SessionId, bool> has_sealed;
+  bool takes_turns = false;
+  stream.writers.leases.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
+    const bool sealed = !first.sealed.Lacks(rank);
+    takes_turns = takes_turns || has_sealed.try_emplace(session, sealed).first->second != sealed;
+  });
+  return !takes_turns;
 }
 
 // Its readers are at most three steps behind.
@@ -368,11 +385,13 @@ std::int64_t Grants::LeftUnder(const Cap& cap, const StagedStep& staged, std::in
   if (IsDue(state_, staged)) return beside_grants;
   const auto [larger, unknown] = GuessesFor(staged, need, cap.sums, 0, cap.bytes);
   // A cap has no reserve in which a larger step, or a second that lacks its margin, would find
-  // room. Only backlogs leave it: a reader that waits elsewhere may need any step of a window.
+  // room. Backlogs leave it. A reader that waits elsewhere may need any step of a window, so one of
+  // those leaves it only until the step before it is complete.
   const std::int64_t largest = ForLargestSteps(staged, cap.sums, cap.bytes);
   const bool leaves_usual = cap.sums.usual <= cap.bytes && ExtendsBacklog(state_, staged) &&
                             !IsNeeded(state_, *HolderOf(staged).stream, staged.step);
-  const std::int64_t in_window = std::min(beside_grants, own.kept - KeptFromStep(staged));
+  std::int64_t in_window = std::min(beside_grants, own.kept - KeptFromStep(staged));
+  if (in_window > left - largest && RunsAhead(state_, staged)) in_window = left - largest;
   const std::int64_t for_others =
       std::max({cap.sums.owed - own.owed + larger + unknown, largest,
                 leaves_usual ? cap.sums.usual_empty - own.usual_empty : 0});
@@ -443,6 +462,20 @@ std::int64_t Grants::BesideFloors(const StagedStep& staged, const Room& free,
   for (const std::size_t place : holder.caps) {
     const Cap& cap = caps_[place];
     most = std::min(most, cap.bytes - cap.held - gap - of_others(cap.sums, Margins::kYield));
+  }
+  return most;
+}
+
+std::int64_t Grants::BehindSkipped(const StagedStep& staged, std::int64_t skipped) const {
+  const Holder& holder = HolderOf(staged);
+  const auto left_of = [&](std::int64_t room, const Sums& sums) {
+    // Streams take turns with steps that do not fit together.
+    const std::int64_t others = sums.floors - holder.sums.floors;
+    return room - (skipped + others <= room ? skipped + others : std::max(skipped, others));
+  };
+  std::int64_t most = left_of(empty_.all - SlackBeside(skipped), all_);
+  for (const std::size_t cap : holder.caps) {
+    most = std::min(most, left_of(caps_[cap].bytes, caps_[cap].sums));
   }
   return most;
 }

@@ -28,6 +28,8 @@ class Grants {
   // floors, or all their grants if its own stream is new.
   [[nodiscard]] std::int64_t BesideFloors(const StagedStep& staged, const Room& free,
                                           Margins margins) const;
+  // The most that its stream may hold behind a waiting step that will need `skipped`.
+  [[nodiscard]] std::int64_t BehindSkipped(const StagedStep& staged, std::int64_t skipped) const;
   // What all windows and the reserve for a lost host leave.
   [[nodiscard]] std::int64_t BeyondWindows(const Room& free) const;
   // The quota under which a waiting step cannot have `need`, if there is one.

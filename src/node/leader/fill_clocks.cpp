@@ -108,6 +108,7 @@ void FillClocks::OnChanges(const core::Changes& changes) {
 FillClocks::Fill& FillClocks::Watch(const core::StagedStep& staged) {
   Fill& fill = fills_.try_emplace(staged.generation, Fill{staged.fill.progress, now_, now_, now_})
                    .first->second;
+  fill.some_sealed = staged.sealed.count > 0;
   if (std::exchange(fill.knows_begun, true)) return fill;
   fill.late = staged.fill.late;
   fill.step = staged.step;
@@ -180,7 +181,8 @@ Duration FillClocks::QuietOf(const core::StagedStep& staged, Fill& fill) const {
 Duration FillClocks::QuietOf(const core::Stream& stream, const Fill& fill, Rank rank,
                              Duration since) const {
   if (!Renews(stream.writers, rank)) return now_ - since;
-  const Waits& own = fill.begun.contains(rank) ? fill.of_attended : fill.of_held;
+  const Waits& own =
+      fill.some_sealed || fill.begun.contains(rank) ? fill.of_attended : fill.of_held;
   const Waits& waits = fill.held.contains(rank) ? own : fill.of_all;
   const Duration until = std::min(waits.since.value_or(now_), KnownUntil(stream, fill.step, rank));
   return waits.standstill.RanBetween(since, std::max(since, until));

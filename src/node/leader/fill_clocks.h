@@ -92,10 +92,11 @@ class FillClocks {
     bool knows_begun = false;
     std::optional<Rank> late{};  // As in the ledger.
     Step step = 0;
+    bool some_sealed = false;
     Waits of_all{};  // Those that block their programs.
     // For the ranks in `held`, also those whose programs wait for another call,
     Waits of_attended{};
-    Waits of_held{};  // and until such a rank has begun the step, any.
+    Waits of_held{};  // and until such a rank has begun the step, or another has sealed it, any.
     std::set<Rank> held{};
     Duration credited_at = Duration::min();  // That has the hold-ups that were heard before.
   };

@@ -52,9 +52,7 @@ def expect_steps(cluster: Cluster, steps: list[int]) -> None:
 
 
 def test_batched_steps_outlast_spill_repair_reboot_and_export(lab: Lab) -> None:
-    cluster = lab.up(
-        "--nodes", 6, "--memory", "64MiB", "--ledger-memory", "8MiB", "--flash", "256MiB"
-    )
+    cluster = lab.up("--nodes", 6, "--memory", "64MiB", "--flash", "256MiB")
     put_steps(cluster, range(STEPS))
     await_spills(cluster)
 

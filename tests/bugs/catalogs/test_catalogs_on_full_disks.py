@@ -25,8 +25,8 @@ def test_pages_fill_own_folder(lab: Lab) -> None:
     expect(eventually(lambda: not any(map(backlog.on_disk, nodes))), "the pages stay for good")
 
 
-def lose_a_node_beside_a_full_disk(lab: Lab, *options: object) -> Backlog:
-    backlog = Backlog(lab, 4, "--memory", "128MiB", *options, cells=1 << 13)
+def lose_a_node_beside_a_full_disk(lab: Lab) -> Backlog:
+    backlog = Backlog(lab, 4, "--memory", "128MiB", cells=1 << 13)
     cluster = backlog.cluster
     disk = lab.device(cluster.state_folder(1).name, "32m")
     cluster.start_all()
@@ -44,14 +44,6 @@ def lose_a_node_beside_a_full_disk(lab: Lab, *options: object) -> Backlog:
 def test_full_disk_stops_repair_of_backlog(lab: Lab) -> None:
     """Catalogs that cannot leave again do not keep the others from coming back."""
     backlog = lose_a_node_beside_a_full_disk(lab)
-    expect(backlog.cluster.reaches(lambda now: now["protected"]), "the repair has stopped")
-    expect(backlog.cluster.sluice("export", "--to", "saved").code == 0, "the export has stopped")
-    backlog.expect_whole(DEEP)
-
-
-def test_catalogs_with_nowhere_to_go(lab: Lab) -> None:
-    """The same, with a ledger that cannot borrow."""
-    backlog = lose_a_node_beside_a_full_disk(lab, "--ledger-memory", "8MiB")
     expect(backlog.cluster.reaches(lambda now: now["protected"]), "the repair has stopped")
     expect(backlog.cluster.sluice("export", "--to", "saved").code == 0, "the export has stopped")
     backlog.cluster.wipe(0)

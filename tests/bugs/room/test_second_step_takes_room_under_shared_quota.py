@@ -3,10 +3,9 @@ ranks run ahead."""
 
 from functools import partial
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug, refusal_of
+from lab import MIB, Lab, declaration, expect, filled, refusal_of
 
 
-@open_bug("second_step_takes_room_under_shared_quota")
 def test_second_step_takes_room_under_shared_quota(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 6, "--memory", "128MiB").connect()
     client.set_quota("m-*", memory=68 * MIB)

@@ -56,9 +56,7 @@ def late_rank_makes_small_puts(
     aborts: bool = False,
 ) -> sluice.SluiceError | None:
     """Rank 1 has sealed a step of over half of memory, and runs ahead through smaller ones."""
-    # The records of tiny puts get memory of their own, so that it is their bytes that do not fit.
-    records = ("--memory", "79MiB", "--ledger-memory", "24MiB") if piece < 8 * KIB else ()
-    cluster = lab.up("--nodes", 14, *records)
+    cluster = lab.up("--nodes", 14)
     client = cluster.connect()
     early, late = client.writer("s", 1), client.writer("s", 0)
     pieces, small = 85_000 * KIB // piece, 40 * MIB
@@ -84,7 +82,7 @@ def late_rank_makes_small_puts(
                 client.abort("s", ahead)
             if error := error_of(put):
                 return error
-    if records and step < 4:
+    if piece < 8 * KIB and step < 4:
         pytest.skip("a slow node left less room for later steps, so the tiny puts all fitted")
     return None
 

@@ -74,6 +74,7 @@ def test_record_a_used_cluster(lab: Lab, ending: str) -> None:
     pack(f"{RELEASE}-{ending}")
 
 
+@pytest.mark.skipif(RELEASE > "0.5.0", reason="later ledgers cannot be kept from borrowing")
 def test_record_a_full_ledger(lab: Lab) -> None:
     cluster = move_in(lab)
     cluster.up("--ledger-memory=6MiB", *SIZES)

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError, NotYetError
 
 
@@ -36,10 +36,12 @@ def expect_report(lab: Lab, *, held_up: bool, begins: bool) -> None:
     fields, diagnostics = client.writer("s"), client.writer("d")
     diagnostics.put(0, filled(8), limited)
     put = diagnostics.start_put(1, filled(8), limited, timeout=None) if held_up else None
-    client.declare("s", 0, declaration(8, fill_timeout=2))
     if begins:
-        fields.put(0, filled(4), seal=False)
-    error = error_of(cluster.connect().reader("s", "g", timeout=30 if begins else 10).next)
+        fields.put(0, filled(4), declaration(8, fill_timeout=2), seal=False)
+    else:
+        other = cluster.connect().writer("s", 1)
+        other.put(0, filled(4), declaration(8, participants=2, fill_timeout=2), start=(4,))
+    error = error_of(cluster.connect().reader("s", "g", timeout=30).next)
     expect(isinstance(error, IncompleteError), (error, put))
 
 
@@ -47,7 +49,6 @@ def test_own_waiting_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
     expect_report(lab, held_up=trigger, begins=True)
 
 
-@open_bug("own_waiting_put_hides_hung_rank")
 def test_waiting_put_hides_rank_that_never_begins(lab: Lab, trigger: bool) -> None:
     expect_report(lab, held_up=trigger, begins=False)
 

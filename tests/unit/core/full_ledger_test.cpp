@@ -101,6 +101,33 @@ TEST_F(FullLedger, OfEarlyPinsDoesNotCallAWriterOneTooMany) {
   for (Rank rank = 1; rank < 64; ++rank) ASSERT_EQ(ocean_.Refusal(WriterOf(rank)), std::nullopt);
 }
 
+TEST_F(FullLedger, TakesOnlyTheWritersThatItsOldestStepLacks) {
+  Followed pair{rig_, "pair", StepOf(kKiB, 2)};
+  pair.Must(DeclareOf(0, pair.declaration));
+  FillWithPins();
+  EXPECT_EQ(pair.Refusal(WriterOf(2)), Code::kBackpressure);
+  pair.Must(WriterOf(1));
+}
+
+TEST_F(FullLedger, OfAMonitorsStepsTakesAModelsWriters) {
+  Followed log{rig_, "log"};
+  log.Subscribe("monitor", {.max_lag = 100'000});
+  ASSERT_TRUE(log.Puts(0, 200));
+  for (Rank rank = 0; rank < 512; ++rank) ocean_.Must(WriterOf(rank));
+}
+
+TEST_F(FullLedger, OfAMonitorsStepsKeepsOnlyTheNewestOfAnotherStream) {
+  Followed log{rig_, "log"};
+  log.Subscribe("monitor", {.max_lag = 100'000});
+  ocean_.Subscribe("monitor", {.max_lag = 1});
+  ocean_.declaration.keep_newest = true;
+  for (Step step = 0; step < 200; ++step) {
+    ASSERT_TRUE(log.Puts(step, step + 1) && ocean_.Puts(step, step + 1));
+  }
+  ocean_.ReadAll({"monitor"});
+  EXPECT_LE(ocean_.Live().size(), 1);
+}
+
 TEST_F(FullLedger, TakesTheSubscriberThatStepsWaitFor) {
   ASSERT_TRUE(ocean_.Puts(0, 1));
   FillWithPins();
