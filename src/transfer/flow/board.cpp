@@ -13,7 +13,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 10;
+constexpr int kLayoutVersion = 11;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
@@ -78,6 +78,7 @@ struct SharedQueue {
   alignas(kCacheLineBytes) std::array<Word, kSeats / kWordBits> taken;
   std::array<SharedSeat, kSeats> seats;
   SharedInstant refilled_at;
+  SharedInstant unreached_at;  // The epoch, if a transfer has succeeded since.
   WaitingRoom waiting;
 
   [[nodiscard]] std::size_t FreeSeats() const {
@@ -408,6 +409,17 @@ void Board::CountMoved(Traffic traffic, std::uint64_t bytes) {
 }
 
 std::uint64_t Board::Moved(Traffic traffic) const { return memory_[traffic].moved.load(kRelaxed); }
+
+void Board::NoteEnded(Traffic traffic, bool reached) {
+  SharedInstant& shared = memory_[traffic].unreached_at;
+  const Instant at = reached ? Instant() : loop_.Now();
+  if (shared.load(kRelaxed) != at) shared.store(at, kRelaxed);
+}
+
+bool Board::HasFailedWithin(Traffic traffic, Duration span) const {
+  const Instant at = memory_[traffic].unreached_at.load(kRelaxed);
+  return at != Instant() && Within(span, at, loop_.Now());
+}
 
 Duration Board::UsualWait(Traffic traffic) const {
   return std::clamp<Duration>(memory_[traffic].usual_wait.load(kRelaxed), 0s, kLongestUsualWait);

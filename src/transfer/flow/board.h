@@ -92,6 +92,10 @@ class Board {
   // The host's count of the bytes that have been answered. It wraps.
   void CountMoved(Traffic traffic, std::uint64_t bytes);
   [[nodiscard]] std::uint64_t Moved(Traffic traffic) const;
+  // A transfer has succeeded, or has failed to reach its nodes.
+  void NoteEnded(Traffic traffic, bool reached);
+  // Whether one has failed so, and none has succeeded since.
+  [[nodiscard]] bool HasFailedWithin(Traffic traffic, Duration span) const;
   // How long the slower of the host's last requests took.
   [[nodiscard]] Duration UsualWait(Traffic traffic) const;
 

@@ -265,16 +265,26 @@ Job::Job(Flow& flow, Traffic traffic, Generation generation, std::uint64_t bytes
   Wake();
 }
 
+void Job::NoteReached() {
+  group_.unreached_at = Instant::min();
+  if (seat_) flow_.board_->NoteEnded(traffic_, /*reached=*/true);
+}
+
 // A get that fails begins again, so the sound nodes' bytes must not put its timeout off for ever.
 // One that ran for long keeps them, or it would have no time for another try.
 void Job::NoteUnreached() {
   const Instant now = group_.unreached_at = flow_.loop_.Now();
+  if (seat_) flow_.board_->NoteEnded(traffic_, /*reached=*/false);
   if (traffic_ != Traffic::kPuts && turn_ && turn_->began_at + kFailureMemory > now) {
     errand_->TakeBackTo(turn_->errand_moved_at);
   }
 }
 
-bool Job::AmongFailures() const { return group_.unreached_at + kFailureMemory > flow_.loop_.Now(); }
+bool Job::AmongFailures() const {
+  const bool queues = &group_ != &flow_.unseated_ && flow_.board_;
+  return group_.unreached_at + kFailureMemory > flow_.loop_.Now() ||
+         (queues && flow_.board_->HasFailedWithin(traffic_, kFailureMemory));
+}
 
 void Job::Retire() {
   group_.jobs.erase(place_);

@@ -133,7 +133,8 @@ class Job : public Transfer {
   // As many as its host moves in that time, at the pace kept since it sat down. 0 with no seat.
   [[nodiscard]] double HostBytesIn(Duration span) const;
 
-  // Whether a job of its kind has lately failed to reach its nodes, and none has succeeded since.
+  // Whether a job of its kind on this host has lately failed to reach its nodes, and none has
+  // succeeded since.
   [[nodiscard]] bool AmongFailures() const;
 
   // For each request that it makes. `bytes` are those that the request and its answer carried.
@@ -167,7 +168,7 @@ class Job : public Transfer {
     Sleep();
     left_bytes_ = 0;
     if (result) {
-      group_.unreached_at = Instant::min();
+      NoteReached();
     } else if (result.error().code == Code::kUnavailable) {
       NoteUnreached();
     }
@@ -187,6 +188,7 @@ class Job : public Transfer {
   // Called once, shortly before its first Step.
   virtual void Prepare() {}
 
+  void NoteReached();
   void NoteUnreached();
   void Retire();
   void LeaveSeat();

@@ -286,6 +286,24 @@ TEST(Flow, AGetMovesBeforeAnyFragmentIsWhole) {
   EXPECT_GT(job.errand->moved_at(), host.rig.world().Now() - 100ms);
 }
 
+TEST(Flow, AWaitBehindNeighboursThatFailIsNoProgress) {
+  Host host({.bytes_per_s = 8 * kMiB});
+  Bytes bytes = host.rig.RandomBytes(2 * kMiB);
+  GetJob job = GetOf(host.rig.MustPut(bytes), bytes);
+  for (const NodeId node : {0, 1}) host.rig.node(node).process->Pause();
+  int failed = 0;
+  while (host.ranks.size() < 64) {
+    Host::Rank& rank = host.ranks.emplace_back(host.rig.NewClient());
+    job.errand = std::make_shared<Errand>("s");
+    rank.transfer = rank.client.path->Get(job, [&](const Status& got) { failed += got ? 0 : 1; });
+  }
+  ASSERT_TRUE(host.rig.world().RunUntil([&] { return failed > 0; }, 120s));
+  const Instant first_failure = host.rig.world().Now();
+  EXPECT_GT(job.errand->moved_at(), first_failure - 1s);
+  host.rig.world().RunFor(1s);
+  EXPECT_LE(job.errand->moved_at(), first_failure);
+}
+
 TEST(Flow, RanksThatFindNoSeatWaitTheirTurn) {
   Host host;
   const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
