@@ -449,7 +449,7 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
   const Result<bool> repeat = IsRepeat(**found, commit, part.series, held, cut);
   if (!repeat) return Fail(repeat.error());
   StagedStep* live = state.FindLive(context.stream, commit.step);
-  const Putter putter = PutterOf(context.stream, commit.participant, commit.author);
+  const Putter putter = ActingIn(live, PutterOf(context.stream, commit.participant, commit.author));
   if (live != nullptr && Accepts(putter, commit, *live) && live->epoch == context.stream.epoch()) {
     return AcceptParts(context, *live, commit.participant);
   }

@@ -1,8 +1,13 @@
 #include "core/steps/runs.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
+
+#include <boost/algorithm/string/split.hpp>
 
 #include "base/text.h"
 #include "core/budget/reckoning.h"
@@ -20,6 +25,34 @@ constexpr Timeout kPatienceForThread = 1s;
 
 // Of Writers::fenced, for one rank. The earliest are kept, and the latest.
 constexpr Rank kMostFenced = 64;
+
+// Of a joint name, such as runs:first|second.
+constexpr std::string_view kJoint = "runs:";
+constexpr char kBetweenRuns = '|';
+
+std::set<std::string> RunsIn(std::string_view name) {
+  if (!name.starts_with(kJoint)) return {std::string(name)};
+  std::set<std::string> runs;
+  return boost::split(runs, name.substr(kJoint.size()), [](char c) { return c == kBetweenRuns; });
+}
+
+// Empty unless it is a script whose own run has begun a later step.
+std::string JointName(const State& state, const Stream& stream, const StagedStep& staged,
+                      const Putter& putter) {
+  const auto is_own = [&](Step step) {
+    const StagedStep& later = *state.FindLive(stream, step);
+    return !IsUntouched(later) && later.authors.run.name == ActingIn(&later, putter).run;
+  };
+  const std::set<Step>& unfinished = stream.steps.unfinished;
+  if (putter.opened_at != 0 || putter.unnamed ||
+      std::none_of(unfinished.upper_bound(staged.step), unfinished.end(), is_own)) {
+    return {};
+  }
+  std::set<std::string> runs = RunsIn(putter.run);
+  runs.merge(RunsIn(staged.authors.run.name));
+  std::string name = fmt::format("{}{}", kJoint, fmt::join(runs, std::string(1, kBetweenRuns)));
+  return CheckRunName(name) && RunsIn(name) == runs ? name : "";
+}
 
 std::map<Rank, WriterLease> FencedOf(const Writers& writers, Rank rank) {
   std::map<Rank, WriterLease> found;
@@ -76,14 +109,15 @@ Objection NeedsName(const StagedStep& staged, const std::string& why, Timeout pa
   return {{Code::kInvalidArgument, std::move(message)}, patience};
 }
 
-Objection Unrepeated(const StagedStep& staged, Rank rank, Timeout patience = {}) {
+Objection Unrepeated(const StagedStep& staged, Rank rank, Timeout patience = {},
+                     std::string_view joint_name = {}) {
   const bool rivalled = staged.authors.rivalled;
   return {{Code::kConflict,
            fmt::format("{} has a part of rank {} from another run{}, which this run has not "
                        "repeated. {}",
                        staged.Name(), rank,
                        rivalled ? " that was still alive when its rank was opened again" : "",
-                       HowToGoOn(staged))},
+                       HowToGoOn(staged, joint_name))},
           patience};
 }
 
@@ -134,15 +168,18 @@ std::optional<Objection> ObjectionToHeir(const Stream& stream, const StagedStep&
       kPatienceForProcess};
 }
 
-std::optional<Objection> ObjectionToNewcomer(const Stream& stream, const StagedStep& staged,
-                                             const Putter& putter) {
+std::optional<Objection> ObjectionToNewcomer(const State& state, const Stream& stream,
+                                             const StagedStep& staged, const Putter& putter) {
   if (putter.unnamed && !HasOpenedEveryPart(stream, staged, putter)) {
     return NeedsName(staged, "another process has put a part of it", kPatienceForThread);
   }
   if (MayInherit(staged, putter)) return ObjectionToHeir(stream, staged);
-  if (Owes(staged, putter.run, putter.rank)) return Unrepeated(staged, putter.rank);
+  const auto unrepeated = [&](Rank rank, Timeout patience) {
+    return Unrepeated(staged, rank, patience, JointName(state, stream, staged, putter));
+  };
+  if (Owes(staged, putter.run, putter.rank)) return unrepeated(putter.rank, {});
   const Rank rank = FirstRankThatOwes(staged, putter.run);
-  if (!HasOpened(stream, putter, rank)) return Unrepeated(staged, rank, kPatienceForProcess);
+  if (!HasOpened(stream, putter, rank)) return unrepeated(rank, kPatienceForProcess);
   const WriterLease owing = stream.writers.leases.at(rank);
   if (putter.opened_at != 0 && IsOneProcess(owing, stream.writers.leases.at(putter.rank))) {
     if (!staged.authors.rivalled) return std::nullopt;
@@ -204,6 +241,16 @@ Putter PutterOf(const Stream& stream, Rank rank, const Author& author) {
   return {rank, run.name, run.unnamed, /*unnamed_script=*/false, entry->opened_at};
 }
 
+Putter ActingIn(const StagedStep* staged, Putter putter) {
+  if (staged == nullptr || putter.opened_at != 0 || !putter.run.starts_with(kJoint) ||
+      IsUntouched(*staged)) {
+    return putter;
+  }
+  const std::string& own = staged->authors.run.name;
+  if (std::ranges::includes(RunsIn(putter.run), RunsIn(own))) putter.run = own;
+  return putter;
+}
+
 std::optional<Objection> ObjectionTo(const State& state, const Stream& stream, Step step,
                                      const Putter& putter) {
   // Scripts take no ranks, so those of several runs may each fill their own steps of one stream.
@@ -222,7 +269,7 @@ std::optional<Objection> ObjectionTo(const State& state, const Stream& stream, S
     return ObjectionToFirstPut(stream, *staged, putter);
   }
   if (HasAll(*staged, putter.run)) return std::nullopt;
-  std::optional<Objection> objection = ObjectionToNewcomer(stream, *staged, putter);
+  std::optional<Objection> objection = ObjectionToNewcomer(state, stream, *staged, putter);
   if (objection) objection->progress = CountRepeated(*staged, putter.run);
   return objection;
 }
@@ -251,7 +298,7 @@ void NoteRepeat(State& state, StagedStep& staged, const Putter& putter, const Ru
   if (IsMixed(staged) && HasAll(staged, putter.run)) HandOver(state, staged, putter);
 }
 
-std::string HowToGoOn(const StagedStep& staged) {
+std::string HowToGoOn(const StagedStep& staged, std::string_view joint_name) {
   const std::string stream = ShellWord(staged.stream);
   const std::string accept =
       IsMixed(staged) ? fmt::format(
@@ -264,7 +311,8 @@ std::string HowToGoOn(const StagedStep& staged) {
       "the step anew, rewind first with `sluice rewind {} {}`. To go on without it, abort it. A "
       "second copy of a model needs a stream of its own. The ranks of one launch need one name, so "
       "`sluice run` goes before `srun` or `mpiexec`",
-      accept, ShellWord(staged.authors.run.name), stream, staged.step);
+      accept, ShellWord(joint_name.empty() ? staged.authors.run.name : joint_name), stream,
+      staged.step);
 }
 
 }  // namespace sluice::core

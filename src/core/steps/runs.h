@@ -10,6 +10,9 @@
 // |                                                 | repeats.h                              |
 // | Any other rank                                  | Waits for a while, and is then refused |
 //
+// Scripts take no ranks, so those of one launch may have begun later steps before one is refused.
+// That one is told a joint name, which stands for each of its runs in the steps that they began.
+//
 // An unnamed process fills its steps alone. It inherits another's, with no repeat, if it has opened
 // all the ranks that have parts there, and that one is dead. The proof is that a fenced writer's
 // lease lapses before it is told of the fence. A renewal proves nothing, since it may have been on
@@ -39,6 +42,8 @@ struct Putter {
   LogIndex opened_at = 0;  // 0 without a lease.
 };
 [[nodiscard]] Putter PutterOf(const Stream& stream, Rank rank, const Author& author);
+// A script with a joint name takes that of the step's run, if it stands for that.
+[[nodiscard]] Putter ActingIn(const StagedStep* staged, Putter putter);
 
 // Why a put may not add to a step.
 struct Objection {
@@ -61,6 +66,6 @@ void NoteAuthor(State& state, StagedStep& staged, const Putter& putter);
 void NoteRepeat(State& state, StagedStep& staged, const Putter& putter, const RunsPart& part);
 
 // What to do about a step that a run has come to, and does not repeat.
-[[nodiscard]] std::string HowToGoOn(const StagedStep& staged);
+[[nodiscard]] std::string HowToGoOn(const StagedStep& staged, std::string_view joint_name = {});
 
 }  // namespace sluice::core

@@ -121,7 +121,7 @@ std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) co
   const Step step = begin.declare.step;
   const auto judge = [&](const core::Stream& stream) -> Result<const core::StagedStep*> {
     const core::StagedStep* const staged = state_.FindLive(stream, step);
-    const core::Putter putter = core::PutterOf(stream, rank, begin.author);
+    const core::Putter putter = core::ActingIn(staged, core::PutterOf(stream, rank, begin.author));
     if (Status owns = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure); !owns) {
       objection = {std::move(owns.error())};
     } else if (staged != nullptr ? staged->epoch == begin.epoch && staged->sealed.Lacks(rank)

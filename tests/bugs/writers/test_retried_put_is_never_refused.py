@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from advice import run_to_continue
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from lab.commands import Outcome
 from sluice.errors import NotYetError
 
@@ -56,7 +56,6 @@ def test_repeat_that_seals_is_never_refused(lab: Lab, repeated: bool) -> None:
     expect(error is None if repeated else run_to_continue(error) == "old", error)
 
 
-@open_bug("resubmitted_scripts_trade_names")
 def test_resubmitted_scripts_trade_names(lab: Lab, trigger: bool) -> None:
     """Each launch goes on from each rank's last put, and rank 0 is a step ahead."""
     cluster = lab.up("--nodes", 3)
@@ -76,3 +75,6 @@ def test_resubmitted_scripts_trade_names(lab: Lab, trigger: bool) -> None:
         put(1, 0, name).must()
     last = put(1, 1, name)
     expect(last.code == 0, f"the name that the refusal gave is refused too: {last.err}")
+
+    put(2, 0, "third").must()
+    expect(put(2, 1, name).code != 0, "that name adds to the step of a run that it does not name")
