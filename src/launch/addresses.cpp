@@ -162,14 +162,22 @@ std::vector<std::string> NumbersOfHost(const Address& own, std::span<const Addre
 }
 
 bool IsOwnHost(const std::string& host) {
-  const auto binds = [](const io::Endpoint& endpoint) {
+  const auto is_own = [](const io::Endpoint& endpoint) {
     const io::Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    return ::bind(socket.get(), endpoint.get(), endpoint.length) == 0;
+    if (::bind(socket.get(), endpoint.get(), endpoint.length) != 0) return false;
+    // A host may let programs bind to any address, but not send from it. This sends nothing.
+    return ::connect(socket.get(), endpoint.get(), endpoint.length) == 0 ||
+           std::ranges::count(io::FindOwnCards(), io::NumericAddress(endpoint).host,
+                              &io::OwnCard::host) > 0;
   };
-  return std::ranges::any_of(io::Resolve({host, 0}).value_or(std::vector<io::Endpoint>()), binds);
+  return std::ranges::any_of(io::Resolve({host, 0}).value_or(std::vector<io::Endpoint>()), is_own);
 }
 
 bool IsForeignAddress(const std::string& host) { return IsNumeric(host) && !IsOwnHost(host); }
+
+bool IsLoopbackAmong(const std::string& host, std::span<const Address> members) {
+  return IsNumeric(host) && ip::make_address(host).is_loopback() && AddressTowards(members);
+}
 
 Status CheckMayBeReached(const std::string& last, std::span<const Address> members) {
   if (!IsForeignAddress(last) || AddressTowards(members)) return {};

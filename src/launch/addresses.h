@@ -43,6 +43,9 @@ struct Whereabouts {
 // Whether it is a numeric address that this machine does not have, or has no longer.
 [[nodiscard]] bool IsForeignAddress(const std::string& host);
 
+// Whether it is a numeric loopback address, while some of the `members` have another kind.
+[[nodiscard]] bool IsLoopbackAmong(const std::string& host, std::span<const Address> members);
+
 // kUnavailable if this machine has lost the address `last`, and nothing else would lead the
 // `members` to it.
 [[nodiscard]] Status CheckMayBeReached(const std::string& last, std::span<const Address> members);

@@ -301,10 +301,12 @@ class NodeProcess {
                                 : Meets() && own != listed.end()
                                     ? own->second.host
                                     : cluster_.founders[options_.id].host;
-      const auto members = std::views::values(listed);
-      record_.control.host = known.empty() || (Meets() && IsForeignAddress(known))
-                                 ? AddressTowards(std::vector(members.begin(), members.end()))
-                                       .value_or(record_.control.host)
+      const auto addresses = std::views::values(listed);
+      const std::vector members(addresses.begin(), addresses.end());
+      const bool is_unreachable =
+          Meets() && (IsForeignAddress(known) || IsLoopbackAmong(known, members));
+      record_.control.host = known.empty() || is_unreachable
+                                 ? AddressTowards(members).value_or(record_.control.host)
                                  : known;
     }
     nodes_here_ = std::max<std::size_t>(1, CountHere(cluster_.founders, record_.control.host));

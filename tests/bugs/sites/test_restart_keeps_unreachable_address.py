@@ -6,11 +6,10 @@ to any. The control names the card, as the nodes' message advises.
 
 import pytest
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.site import await_cluster, plug_hosts
 
 
-@open_bug("restart_keeps_unreachable_address")
 @pytest.mark.parametrize("cause", ["lo", "ip_nonlocal_bind"])
 def test_restart_keeps_unreachable_address(lab: Lab, trigger: bool, cause: str) -> None:
     hosts = plug_hosts(lab, {1: 1000})
