@@ -115,7 +115,8 @@ void Job::Crash() {
     return team.call == teams_[0].call && team.puts == 0;
   };
   if (crashed_ || teams_[0].call == calls_ || !std::ranges::all_of(teams_, between)) return;
-  std::erase(rig_.clients.sessions, SessionId{static_cast<std::uint64_t>(session_) + launch_});
+  for (std::size_t team = 0; team < kTeams; ++team)
+    std::erase(rig_.clients.sessions, SessionOf(team));
   for (const auto& [stream, tenures] : std::exchange(tenures_, {})) {
     for (Rank rank = 0; rank < tenures.size(); ++rank) {
       rig_.Apply(stream, core::SetLost{rank, Token{launch_}});
@@ -126,16 +127,22 @@ void Job::Crash() {
   crashed_ = true;
 }
 
+SessionId Job::SessionOf(std::size_t team) const {
+  return SessionId{static_cast<std::uint64_t>(session_) + launch_ * kTeams + team};
+}
+
 bool Job::OpenWriters() {
-  const SessionId session{static_cast<std::uint64_t>(session_) + launch_};
-  if (tenures_.empty()) rig_.clients.sessions.push_back(session);
+  for (std::size_t team = 0; team < kTeams && tenures_.empty(); ++team) {
+    rig_.clients.sessions.push_back(SessionOf(team));
+  }
   for (const Flow& flow : plan_.flows) {
     std::vector<core::Tenure>& tenures = tenures_[flow.stream];
     while (tenures.size() < flow.steps.front().ranks) {
+      const std::size_t team = ((tenures.size() + 1) * kTeams - 1) / flow.steps.front().ranks;
       const core::Outcome outcome =
           rig_.Apply(flow.stream, core::SetWriter{.participant = static_cast<Rank>(tenures.size()),
                                                   .token = Token{launch_},
-                                                  .session = session,
+                                                  .session = SessionOf(team),
                                                   .host = "compute",
                                                   .opened_at = rig_.state().index});
       if (!site_.Passes(outcome.error)) {

@@ -46,6 +46,7 @@ class Job {
   // The flows take turns, step by step.
   [[nodiscard]] Turn TurnAt(std::size_t call) const;
   bool OpenWriters();
+  [[nodiscard]] SessionId SessionOf(std::size_t team) const;  // Each is a process.
   bool Write(std::size_t team);
   [[nodiscard]] std::optional<Error> Put(const Turn& turn, std::uint64_t number);
   bool Read();

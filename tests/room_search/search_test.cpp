@@ -212,7 +212,7 @@ TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
 
 TEST(RoomSearchOfRareSeeds, FindsNoneOfTheirBugsAgain) {
   for (const std::uint64_t seed :
-       {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623, 11321}) {
+       {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623, 11321, 14156}) {
     const std::string failure = FailureOf(seed);
     EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
   }
@@ -228,13 +228,6 @@ TEST(RoomSearchOfOpenBugs, ReturningCatalogIsCountedTwice) {
     failures += failure;
   }
   if (!failures.empty()) GTEST_SKIP() << "an open bug: " << failures;
-}
-
-// Likewise: see journal/bugs/second_step_takes_room_under_shared_quota.md.
-TEST(RoomSearchOfOpenBugs, SecondStepTakesRoomUnderSharedQuota) {
-  const std::string failure = FailureOf(14156);
-  EXPECT_TRUE(failure.empty() || failure.starts_with("a deadlock")) << failure;
-  if (!failure.empty()) GTEST_SKIP() << "an open bug: " << failure;
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, RoomSearch, testing::Range<std::uint64_t>(0, kShards));

@@ -183,8 +183,11 @@ Wait Waits::ForMemory(const StagedStep& staged) {
   }
   const std::string behind =
       oldest != staged.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
-  const std::string advice = AdviceOnOpenSteps(state_, stream, staged.step);
+  std::string advice = AdviceOnOpenSteps(state_, stream, staged.step);
   if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(staged, need)) {
+    if (advice.empty() && stream.room.open_steps == 0 && RunsAhead(state_, staged)) {
+      advice = "; if the ranks that an earlier step lacks wait for this put, declare open_steps";
+    }
     return {WaitCause::kQuota,
             fmt::format("{}, and the quota of {} has too little left of its {}{}{}", why,
                         Quoted(*quota), FormatSize(*state_.quotas.at(*quota).memory_bytes), behind,

@@ -1,6 +1,7 @@
 #include "core/streams/order.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "core/streams/holders.h"
@@ -73,6 +74,23 @@ bool IsNeeded(const State& state, const Stream& stream, Step step) {
   // Otherwise every step of a stream that is written backwards would lie in its window.
   return stream.room.open_steps > 0 &&
          (stream.disk.out_of_order_at == 0 || !HasGapBefore(stream, step));
+}
+
+bool RunsAhead(const State& state, const StagedStep& staged) {
+  const Stream& stream = state.streams.at(staged.stream);
+  if (stream.steps.unfinished.empty()) return false;
+  const StagedStep& first = *state.FindLive(stream, *stream.steps.unfinished.begin());
+  if (first.step >= staged.step || first.sealed.count == 0) return false;
+  std::map<SessionId, bool> has_sealed;
+  bool takes_turns = false;
+  std::uint32_t unopened = first.sealed.absent();
+  stream.writers.leases.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
+    if (rank >= first.declaration().participants) return;
+    const bool sealed = first.sealed.Has(rank);
+    if (!sealed) --unopened;
+    takes_turns = takes_turns || has_sealed.try_emplace(session, sealed).first->second != sealed;
+  });
+  return !takes_turns && (unopened == 0 || !first.fill.expired);
 }
 
 bool IsNewcomer(const State& state, const Stream& stream) {

@@ -23,6 +23,10 @@ namespace sluice::core {
 // due, or follows only open steps, or lies in a declared window. Steps that have room of their own
 // do not count as coming before it.
 [[nodiscard]] bool IsNeeded(const State& state, const Stream& stream, Step step);
+// Some ranks have sealed an earlier step, which will be finished without this one. That is not so
+// if one of their programs has a missing rank too, or may have: the step has expired, and that rank
+// has no writer.
+[[nodiscard]] bool RunsAhead(const State& state, const StagedStep& staged);
 // A stream with no step may be a script's, between two commands, or its producers may be paused. So
 // it keeps its window until the leader says that it has lapsed.
 [[nodiscard]] inline bool MayGoOn(const Stream& stream) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 #include <ranges>
 #include <tuple>
 
@@ -20,22 +19,6 @@ bool ExtendsBacklog(const State& state, const StagedStep& staged) {
       std::ranges::next(stream.steps.live.begin(), WindowSteps(stream), stream.steps.live.end());
   return beyond != stream.steps.live.end() && beyond->first <= staged.step &&
          !IsDue(state, staged) && !FollowsOpenSteps(state, stream, staged.step);
-}
-
-// Some ranks have sealed an earlier step, and that will be finished without this one, since none of
-// their programs has a missing rank too.
-bool RunsAhead(const State& state, const StagedStep& staged) {
-  const Stream& stream = state.streams.at(staged.stream);
-  if (stream.steps.unfinished.empty()) return false;
-  const StagedStep& first = *state.FindLive(stream, *stream.steps.unfinished.begin());
-  if (first.step >= staged.step || first.sealed.count == 0 || first.fill.expired) return false;
-  std::map<SessionId, bool> has_sealed;
-  bool takes_turns = false;
-  stream.writers.leases.ForEachAttached([&](Rank rank, const auto& /*lease*/, SessionId session) {
-    const bool sealed = !first.sealed.Lacks(rank);
-    takes_turns = takes_turns || has_sealed.try_emplace(session, sealed).first->second != sealed;
-  });
-  return !takes_turns;
 }
 
 // Its readers are at most three steps behind.
