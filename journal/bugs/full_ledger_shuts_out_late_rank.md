@@ -1,6 +1,6 @@
 # full_ledger_shuts_out_late_rank
 
-**Found by** the simulator, in seeds 42072435 and 42079604. **It is open**.
+**Found by** the simulator, in seeds 42072435 and 42079604.
 
 **How it showed.** With a ledger of 64 KiB that could not grow, a restarted rank could not open its writer: `backpressure` said that the ledger was
 full. Its step was the oldest, so nothing was freed, and all ranks waited. Readers were told that the step was incomplete. Nothing was lost.
@@ -8,9 +8,10 @@ full. Its step was the oldest, so nothing was freed, and all ranks waited. Reade
 **Cause.** `MakeRoomForWriter` lets an awaited rank borrow, but not use the room that is kept for the oldest step. Both seeds had a drain and lists of
 points that changed at each step. What took the ledger past its budget was not traced.
 
-**Fix.** None. One try on real nodes, with the least `--ledger-memory` of 6 MiB and 8,040 other writers, did not show it.
+**Fix.** A rank that the stream's oldest step lacks may borrow for its lease, and then pass the budget by a third of the ledger's own share, as that step's
+puts may. To reserve a lease for each participant at admission would charge every step for ranks that nearly always have one.
 
-**Test.** `simulator.full_ledger_shuts_out_late_rank`, which is skipped while its seed fails so. The seed showed it at aabbf3b2. Later changes have shifted
-its history, even with the same workload (`--whole-puts`), so it now passes. That is no sign of a fix.
+**Test.** `FullLedger.TakesOnlyTheWritersThatItsOldestStepLacks`. The seeds showed it at aabbf3b2, but their histories have shifted since, so they cannot
+confirm that this was their only cause.
 
 **Cost.** None.

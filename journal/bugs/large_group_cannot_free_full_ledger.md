@@ -18,3 +18,7 @@ one can do so before the backlog grows.
 
 **Review.** Another model sees a fix left to try. Room for the bits could be kept for the oldest step only, and the others get theirs at their first open, which may wait.
 That was not built: a rank may release a step that it never opened, and that release would then need room.
+
+**Without that option.** `--ledger-memory` has been [deleted](../deleting-ledger-memory.md), which was expected to end this. It does not: on nodes of 64 MiB,
+tiny steps go on until they have all that may be lent, and the group is refused as before. The test now does that. Bits that are made at a step's first
+release were weighed again. One rank that ran through the backlog would then fill the ledger, and leave the others no room for their pins.

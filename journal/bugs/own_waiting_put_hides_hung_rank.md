@@ -11,7 +11,8 @@
 Asking for a wait for the put itself would blame a coupled model, which starts its put and then waits for the other model's answer. Only one of its ranks may read that answer, so one waiting rank excuses all whose puts wait.
 
 The first version applied to ranks that had not begun, too. That failed [an older test](cut_off_gateway_blames_waiting_rank.md), whose idle ranks are excused for a step that was declared ahead, as the manual of 0.4.0 promises.
-A rank that hangs in that state makes the same calls, so it stays hidden until its put ends. `test_waiting_put_hides_rank_that_never_begins` is expected to fail.
+A rank that hangs in that state makes the same calls, so it stays hidden until its put ends, or until another rank has sealed the step. By then the step is
+no longer only declared ahead. `test_waiting_put_hides_rank_that_never_begins` once had a single rank, and so contradicted the older test. It now has two.
 
 **Cost.** A rank that waits outside Sluice for whatever its unawaited put will cause, for longer than the fill timeout of a step that it has begun, is now late.
 

@@ -11,6 +11,8 @@ transfers fail.
 **Fix.** A get that fails to reach its nodes takes back what it had moved, unless it ran for over 20 s. To count only bytes that no earlier try had
 received was not built: a long get that failed near its end would then time out while its second try was moving.
 
-**Test.** `test_queued_gets_overrun_their_timeout`. All 600 gets now end within its 90 s.
+A client also learns of its neighbours' failures, from one word for each kind of traffic on the host's board. Any success clears it.
 
-**Cost.** After such a failure, a get has up to 20 s less of its minute left for the next try to move. A client still does not see its neighbours' failures, which no test covers.
+**Test.** `Flow.AWaitBehindNeighboursThatFailIsNoProgress`, and `test_queued_gets_overrun_their_timeout`. All 600 gets now end within its 90 s.
+
+**Cost.** After such a failure, a get has up to 20 s less of its minute left for the next try to move. A sound call times out in the queue if, for a whole minute, others on its host keep failing and none succeeds.

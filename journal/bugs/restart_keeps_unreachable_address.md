@@ -7,9 +7,9 @@
 
 **Cause.** `ChooseHost` in src/launch/node_process.cpp keeps a listed address if the host can bind to it.
 
-**Fix.** **Still open.** One start with the right `--interface` mends it. Not tried: look for the address among the host's cards, and drop a loopback
-address if the other members have none.
+**Fix.** An address is the host's own only if the host can also send from it, or a card has it. A listed loopback address is given up if any other member
+has a different kind.
 
-**Test.** `test_restart_keeps_unreachable_address`, which is expected to fail.
+**Test.** `test_restart_keeps_unreachable_address`.
 
-**Cost.** None yet.
+**Cost.** None.

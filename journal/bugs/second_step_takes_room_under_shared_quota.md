@@ -13,12 +13,17 @@ its window in the same way.
 **Fix.** A backlog leaves the other streams' floors at their largest size, with no margins, whenever all of those fit. Under a shared quota it also
 leaves two steps of each stream if those fit. That cured 4282 and 3656.
 
-**Still open** for second steps (14156). They too left that room at first, once a rank had sealed the step before. That
-[deadlocked a commoner program](one_large_step_takes_window_under_shared_quota.md), and was undone. When the second step asks, nothing shows whether
-the other stream's large step will come again, or whether a reader that waits elsewhere needs this one. Holding it only while the first is unfinished
-was not tried: it is another guess, which a model with ranks that take turns would defeat. A quota for each stream avoids both deadlocks.
+Second steps (14156) too left that room at first, once a rank had sealed the step before. That
+[deadlocked a commoner program](one_large_step_takes_window_under_shared_quota.md), and was undone. They now leave it only while that step is unfinished,
+and its missing ranks are in other processes. No reader can need the second step before then, and the hold ends by itself.
 
-**Test.** 3656 and 4282 are in `RoomSearchOfRareSeeds`. `test_second_step_takes_room_under_shared_quota` and
-`RoomSearchOfOpenBugs.SecondStepTakesRoomUnderSharedQuota` are expected to fail.
+The first version also ended the hold when the earlier step expired, for the sake of a program that opens its ranks in turn. Seed 14156 then deadlocked ten
+steps later, behind a rank that was merely late. So an expiry ends the hold only if a missing rank has no writer. The search had given all of a job's
+ranks one session, which looks like a program whose ranks take turns. Each of its teams now has its own.
 
-**Cost.** Backlogs are shorter where the largest steps only just fit.
+To let the large step pass the cap would need no hold, but would break the quota. It was not built.
+
+**Test.** 3656, 4282 and 14156 are in `RoomSearchOfRareSeeds`. `test_second_step_takes_room_under_shared_quota`.
+
+**Cost.** Backlogs are shorter where the largest steps only just fit. There, processes that take turns for several steps at a time must declare
+`open_steps`, as their error says.

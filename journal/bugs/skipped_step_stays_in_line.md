@@ -7,14 +7,16 @@ too, beside free memory.
 
 **Cause.** Only a stream's first step without room is offered any, and it stays in line after its put has timed out.
 
-**Fix.** **Still open,** and no fix was built. A model that skips the step makes the same calls as one that will put it
-again later. If later steps went first, they could fill the room that it needs, and readers could free none of them
-before it. That would be a deadlock for a right program, where today one that skips gets an error that says to abort the
-step.
+**Fix.** A writer's calls run in order. So one that declares a later step, while the step in line lacks its rank, shows that the step in line cannot be
+finished first. That later step may overtake, with the room of a backlog. All that its stream holds behind the skipped step must leave that step its room
+once the earlier ones are freed, so a model that comes back to it cannot deadlock.
 
-**Test.** `test_skipped_step_stays_in_line`.
+Two other signs were weighed by reading. To let any later step overtake would take memory from a step whose put still waits. To let the skipped step
+expire would have it given up or aborted, though its model may still put it.
 
-**Cost.** None so far.
+**Still open in part.** The skipped step keeps its window, so it holds up other streams' backlogs. A script has no writer, and its puts may run at once,
+so its later steps still wait. Readers wait for the skipped step until it is put or aborted.
 
-**Review.** Another model sees a fix left to try. The deadlock needs later steps to take the skipped one's room. They could be admitted as long as it would still fit beside them once the earlier steps are freed.
-That was not built: the line, the windows and pausing all take a stream's steps to be admitted in order. And its readers would still wait for the skipped step, until that is aborted.
+**Test.** `test_skipped_step_stays_in_line` and `test_later_steps_leave_a_skipped_one_its_room`.
+
+**Cost.** A skipped step that is put after all may have to wait for more releases in other streams.

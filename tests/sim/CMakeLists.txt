@@ -38,7 +38,4 @@ function(open_bug_seed name seed failure)
   set_tests_properties(simulator.${name} PROPERTIES
     TIMEOUT 900 LABELS simulated SKIP_REGULAR_EXPRESSION "FAILED: ${failure}")
 endfunction()
-if(NOT SLUICE_SANITIZER)  # There its long wait would outlast the simulator's limit for a seed.
-  open_bug_seed(full_ledger_shuts_out_late_rank 42079604 "no progress")
-endif()
 open_bug_seed(repair_leaves_last_bytes_unused 42062111 "repair of")
