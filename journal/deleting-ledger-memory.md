@@ -20,6 +20,12 @@ borrows once every node has started again.
 
 The option is still accepted, with a note that it has no effect, so that old job scripts start.
 
+## What it had hidden
+
+Two tests of a late rank's tiny puts gave the ledger a large share, so that only their bytes could run out. Without it they hung after 13,000 of 21,250 puts. The
+ledger had to borrow, the other rank's later steps held that memory, and the put waited for its whole timeout with advice to release steps that nobody could read.
+That put is now refused at once, and told to abort the later steps, as it is when its bytes do not fit.
+
 ## What stays
 
 The ledger's rules still know nodes that lend nothing. Dozens of unit tests, and half of the simulator's seeds, fill a ledger that way in a few steps.

@@ -88,9 +88,13 @@ Status CheckStillFits(const State& state, const StagedStep& staged, std::uint64_
     // What is free may all be on a node that ranks avoided, and then only a release could help.
     std::uint64_t of_all_steps = 0;
     for (const Node& node : state.nodes) of_all_steps += node.stored_bytes;
-    const bool stuck = (!unrefused || PutsWait(staged)) &&
-                       of_all_steps <= staged.contents.stored_bytes + ahead &&
-                       !HasRoomForStripe(state, bytes);
+    const bool lacks_stripe = (!unrefused || PutsWait(staged)) && !HasRoomForStripe(state, bytes);
+    // Or the later steps have the memory that its records would borrow.
+    const std::optional<Growth>& short_of = staged.metadata.short_of;
+    const bool lacks_loan = short_of && ahead > 0 &&
+                            std::cmp_less(FreeRoom(state).all, short_of->added * Members(state));
+    const bool stuck =
+        of_all_steps <= staged.contents.stored_bytes + ahead && (lacks_stripe || lacks_loan);
     if ((least + ahead <= room && !stuck) ||
         *state.streams.at(staged.stream).steps.unfinished.begin() != staged.step) {
       return {};
