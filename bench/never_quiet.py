@@ -213,7 +213,7 @@ def main() -> None:
     stops = [partial(site.stop, job) for job in ("ocean", "model", "analysis", "viewers")]
     deadline = now() + options.seconds
     while now() < deadline:
-        troubles = [*stops, site.rewind, site.wipe]
+        troubles: list[Callable[[], str]] = [*stops, site.rewind, site.wipe]
         for trouble in site.random.sample(troubles, len(troubles)):
             site.report(trouble())
 
