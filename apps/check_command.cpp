@@ -85,7 +85,7 @@ class SiteCheck {
     place_.patience = connection_.Patience();
     const Result<Client> client = Client::Connect(options);
     if (!client) return Fail(client.error());
-    const Status checked = CheckWith(*client, options);
+    Status checked = CheckWith(*client, options);
     if (may_have_steps_) Discard();
     if (checked || checked.error().code != Code::kIncomplete) return checked;
     return Fail(Code::kSystem,
