@@ -33,6 +33,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A backlog's records](catalogs.md) | They leave the ledger as pages on five nodes each, and come back through the log |
 | [What a step of 131,072 ranks waits for](headroom-step.md) | The log's bytes, now halved, and then its own |
 | [How its memory is bounded](ledger-memory.md) | A count that every replica shares, with room kept for the oldest step. The costs there predate packing |
+| [Deleting `--ledger-memory`](deleting-ledger-memory.md) | What went with the option, and the stalls that did not |
 | [Where more memory comes from](ledger-loan.md) | It borrows from the arena, so `--ledger-memory` is not needed |
 | [Who gets the ledger's loans](loans.md) | Any needed step borrows, and the loan of the largest catalog that is away is never repaid |
 | [Replicas that differ](comparing-replicas.md) | They compare hashes, and the odd one reloads. In a tie both replay their disks, or wait |
@@ -72,6 +73,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Puts that only wait](waiting-puts.md) | One asks for all of its client's |
 | [Groups that the model does not name](subscriptions.md) | A stream keeps its subscriptions, and a monitor skips steps without stalling it |
 | [Workers](workers.md) | A worker's pin is its claim on a step, and a reader can wait for many streams |
+| [Limits for workers](workers-limits.md) | A step that takes too long, or is delivered too often, is set aside and kept |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
 | [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
 | [A window and a cap for each stream](windows.md) | One rule for room. A program declares its window, or one function estimates it |
@@ -92,9 +94,14 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Giving the arrays back early](early-puts.md) | A bounded buffer of packed fragments, why it is not a ring, and retries |
 | [Puts that leave together](batched-puts.md) | A writer's waiting small puts go as one batch |
 | [Drafts](drafts.md) | A step is written piece by piece, through a bounded buffer |
+| [Bundles](bundles.md) | Plain small puts are kept together, and what still bounds a blocking one |
 | [Combined gets](combined-gets.md) | One of a host's ranks carries the thin gets of those that queue |
+| [Combined puts](combined-puts.md) | They gain on slow links and lose on busy cores, so puts go alone |
+| [One voice for a host](one-voice.md) | Idle ranks renew their leases with one ping, and idle links are seldom probed |
 | [Thousands of ranks at one board](crowds-at-the-board.md) | They are called to their seats, and a host with no link has no budget |
 | [Puts go first](puts-first.md) | Large reads wait in the node, each way has its own delay, and repair waits for a burst |
+| [Queues beyond the host](queues-beyond-the-host.md) | Readers report their queue, and a node paces its replies |
+| [Groups take turns](groups-take-turns.md) | A read lets older steps pass only if they are its own group's |
 | [A host that is short of packets](jammed-hosts.md) | One ping at a time, and no new connections while the old ones wait for the card |
 | [A budget that heeds loss](heeding-loss.md) | It keeps the share of answers that meet loss under an eighth |
 | [Every card](every-card.md) | Choice, flow control and failover sit below the links. The default network, and NAT |
@@ -105,6 +112,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Two slowdowns](two-slowdowns.md) | A second reply to each waiting put, and noise that was copied before it was sampled |
 | [Thin reads and statistics](thin-reads.md) | A stride is part of a selection, and the nodes compute statistics when asked |
 | [The codec](block-codec.md) | Our own, measured against a prototype and zstd |
+| [Strips](strips.md) | Rows are packed in strips, so a column unpacks a fifth of them |
 | [Less precision](precision.md) | Where values are rounded, and which stay |
 | [The worst puts](worst-puts.md) | Timeouts measure silence, small streams go first, and small puts get parity |
 | [Flow control](flow-control.md) | One budget of bytes in flight for each host, in shared memory |
@@ -132,6 +140,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Packets](packets.md) | Small reads for one node leave together |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Tidewater's first stall is a third as long, its later ones are 13% longer, and `bulk` is 9% slower |
+| [Where Tidewater's time goes](tidewater-profile.md) | No part is large enough to reach 80% of the bare cycle |
+| [A model with no idle core](busy-model.md) | Sending in the background costs it about 8% of its wall time |
 | [What earlier releases added and mended](earlier-releases.md) | The part of their changelogs that needs nothing of users |
 
 ## Memory and flash
@@ -151,6 +161,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 |---|---|
 | [Slow nodes](sick-nodes.md) | Nodes judge each other, and all work avoids the ones that are shunned |
 | [Surviving a rack](racks.md) | One rule chooses and judges placements, and why 16 + 2 is not the default |
+| [Gone for good](gone-for-good.md) | With consent the survivors go on without most voters, and readers are told what is in doubt |
 | [When to report "not protected"](late-reports.md) | A survey waits for a node as long as the leader would |
 | [How fast to repair](repair-pace.md) | Up to 64 fragments at a time, ahead of other reads of flash |
 | [Nodes of real size](full-nodes.md) | Arenas are verified while they serve, repairs are planned with cursors, and all nodes rebuild |
@@ -180,6 +191,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 |---|---|
 | [Starting and stopping a cluster](starting-a-cluster.md) | Its own address, locks instead of pids, and named runs |
 | [The netCDF layer](netcdf-layer.md) | One core under netCDF and PnetCDF, and when a record is complete |
+| [Reading through netCDF](netcdf-reading.md) | Unmodified tools read a stream or an archive as a file |
 | [Fixed arrays and text](fixed-arrays.md) | Every step holds them, so the ledger needs few rules |
 | [One dataset](one-dataset.md) | A stream and its archive, with rows that are fixed when it opens |
 | [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
@@ -212,6 +224,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The fate of each step](fates-of-steps.md) | Doubted and lost numbers, a restore's roll call, and why an export that missed a rewind has no fix |
 | [What xarray misreads](what-xarray-misreads.md) | Missing times, and integers beyond 2^53 |
 | [An archive's times, places and signs](archive-coordinates.md) | What CF's attributes mean for `--arrays`, means and maxima, and why CDO needs a conversion |
+| [Converting to netCDF](convert.md) | How an archive becomes compressed netCDF-4 files |
+| [Means by the calendar](calendar-means.md) | Days, months and years in every CF calendar, weighted by the time's bounds |
 | [No wrong row stands](masked-rows.md) | Masking a period, the streams that a folder has left, and missed steps |
 
 ## Checking
