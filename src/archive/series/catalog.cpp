@@ -185,7 +185,12 @@ void Catalog::Add(std::vector<Series> met) {
       one.dims.push_back(names.ForAxis(FileNameFor(dim), one.declared.shape[one.dims.size()]));
     }
   }
-  if (series.empty() && recipe.span && time_bounds.empty()) {
+  // CF lets a time name bounds or a climatology, but not both.
+  const bool is_climatology = std::ranges::any_of(met, [&](const Series& one) {
+    return one.declared.name == time &&
+           FindAttribute(one.declared.attributes, "climatology") != nullptr;
+  });
+  if (series.empty() && recipe.span && time_bounds.empty() && !is_climatology) {
     made_bounds = names.ForVariable(time + "_bnds");
     made_bounds_axis = names.ForAxis("bnds", 2);
   }

@@ -189,20 +189,22 @@ std::optional<int> Calendar::LengthOf(Span span) const {
 
 Result<TimeScale> TimeScale::Of(const std::string& units, const Calendar& calendar) {
   constexpr std::size_t kLongest = 200;
-  // The unit; year, month and day, with or without dashes; hour, minute, second; and the zone.
+  // The unit; the date, with or without dashes; the hour, with or without colons; and the zone.
   static const std::regex kForm(
-      R"(\s*(\w+)\s+since\s+(?:(\d{4})(\d\d)(\d\d)|([-+]?\d{1,7})(?:-(\d\d?)(?:-(\d\d?))?)?))"
-      R"((?:(?:[t_]|\s+)(\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.(\d*))?)?)?)?)"
+      R"(\s*(\w+)\s+since\s+(?:(\d{4})(\d\d)(\d\d)?|)"
+      R"(([-+]?(?:\d{1,4}|\d{5,7}(?=-)))(?:-(\d\d?)(?:-(\d\d?))?)?))"
+      R"((?:(?:[t_]|\s+)(\d\d?)(?::?(\d\d?)(?::?(\d\d?)(?:\.(\d*))?)?)?)?)"
       R"(\s*(?:z|utc|gmt)?(?:\s*([-+]|\s)(\d\d?)(?::?(\d\d))?)?\s*)");
   const std::string text = boost::to_lower_copy(units);
   std::smatch parts;
-  if (text.size() > kLongest || !std::regex_match(text, parts, kForm)) {
-    return Fail(Code::kConflict, "its units {} are not like 'hours since 2000-01-01 00:00:00'",
-                Quoted(units));
-  }
   const auto number = [&](std::size_t part, int otherwise = 0) {
     return parts[part].matched ? std::stoi(parts[part]) : otherwise;
   };
+  if (text.size() > kLongest || !std::regex_match(text, parts, kForm) ||
+      std::max(number(8), number(13)) > 24 || std::max({number(9), number(10), number(14)}) > 60) {
+    return Fail(Code::kConflict, "its units {} are not like 'hours since 2000-01-01 00:00:00'",
+                Quoted(units));
+  }
   const std::optional<long double> unit = NanosecondsIn(parts[1], calendar);
   if (!unit) {
     return Fail(Code::kConflict, "its units {} have no fixed length: count days, hours or seconds",

@@ -43,7 +43,9 @@ long double FirstNumberOf(const ArraySpec& array, std::string_view name, long do
 
 std::string TimeUnitsOf(const ArraySpec& array, Arrays all) {
   const std::string own = TextAttribute(array, "units");
-  return own.empty() ? TextAttribute(OwnerOf(array, all), "units") : own;
+  const std::string owners = TextAttribute(OwnerOf(array, all), "units");
+  // FMS gives bounds only the unit, such as "days".
+  return own.empty() || boost::istarts_with(owners, own + " since ") ? owners : own;
 }
 
 Result<TimeScale> TimeScaleOf(const ArraySpec& array, Arrays all) {

@@ -163,6 +163,8 @@ def test_means_weigh_by_the_bounds(lab: Lab) -> None:
         ("Hours since 2000-1-1T0:0:0.5-06:00", {}, [17, 18], ["2000-01-01", "2000-01-02"]),
         ("s since 2016-12-31 Z", {"calendar": "utc"}, [86400, 86401], ["2016-12-31", "2017-01-01"]),
         ("months since 0", {"calendar": "360_day"}, [-0.5, 12e6], ["-001-12-16", "1000000-01-01"]),
+        ("hours since 2000-01-01 2300", {}, [0.5, 1], ["2000-01-01", "2000-01-02"]),
+        ("min since 200002T233000Z", {}, [29, 30], ["2000-02-01", "2000-02-02"]),
         ("days since 1-1-1", {"month_lengths": [34] * 12}, [33, 34], ["0001-01-34", "0001-02-01"]),
     ],
 )
@@ -185,6 +187,7 @@ def test_dates_as_cf_has_them(
         ({}, {"time": np.nan}, "'time' is missing"),
         ({}, {"calendar": "noleap"}, "changed its calendar"),
         ({}, {"units": "months since 2000-01-01"}, "no fixed length"),
+        ({}, {"units": "hours since 2000-01-01 99:99"}, "are not like"),
         ({"ends": [0, 1]}, {}, "other bounds"),
         ({"ends": [0, 2]}, {"ends": [0, 3]}, "bounds are not after"),
         ({"dtype": "int32"}, {"dtype": "int32", "units": "min since 2000-1-2"}, "cannot hold"),
@@ -229,3 +232,29 @@ def test_archive_of_steps_keeps_its_first_units(lab: Lab) -> None:
     store = opened(decode_times=False)
     assert (store.time.units, store.time.values.tolist()) == (HOURS, [12, 36])
     assert store.ends.values.tolist() == [[0, 24], [24, 48]]
+
+
+def test_bounds_that_name_only_their_unit_count_from_the_times_date(lab: Lab) -> None:
+    """FMS writes them so."""
+    cluster = lab.up("--nodes", 3)
+    with cluster.connect().writer("s") as model:
+        for step, (day, end) in enumerate([(30, 1), (30, 2), (31, 2)]):
+            time = sluice.Array(
+                "time", "float64", units=f"days since 2000-01-{day}", attrs={"bounds": "ends"}
+            )
+            arrays = [time, sluice.Array("ends", "float64", 2, dims="two", units="days")]
+            due = {"time": np.array(end - 0.5), "ends": np.array([end - 1.0, end])}
+            model.put(step, due, sluice.Declaration(arrays, consumers={"archive": 1}))
+    archive(cluster, "--mean", "month").must()
+    convert("--per", "month").must()
+    assert [raw(f"out_2000-0{month}.nc", "ends") for month in (1, 2)] == [[[0, 2]], [[2, 3]]]
+
+
+def test_climatology_gains_no_bounds(lab: Lab) -> None:
+    cluster = lab.up("--nodes", 3)
+    with cluster.connect().writer("s") as model:
+        put(model, 0, 12, [0, 9000], climatology="a", field=sluice.Array("a", "float64", 2))
+    archive(cluster, "--mean", "day").must()
+    assert opened(decode_times=False).time.attrs.keys() & {"bounds", "climatology"} == {
+        "climatology"
+    }
