@@ -67,21 +67,26 @@ std::vector<std::string> Outputs::Labels() const {
 }
 
 // Tools copy the attribute into what they make of a file, but those have other names.
-std::uint64_t Outputs::OwnerOf(const std::string& label) const {
-  return HashOf(archive_id_, dataset::ChecksumOfText(PathOf(label).filename().native()));
+// The label tells the year 2026 of `ocean.nc` from a whole archive in `ocean_2026.nc`.
+std::uint64_t Outputs::OwnerOf(const std::string& label, std::uint64_t archive) const {
+  return HashOf(archive, dataset::ChecksumOfText(PathOf(label).filename().native()), label.size());
 }
 
 Outputs::Stamp Outputs::StampOf(const std::string& label) const {
   Stamp stamp;
+  std::error_code unknown;
+  if (!fs::is_regular_file(PathOf(label), unknown)) return stamp;
   std::istringstream(NetcdfFile(libraries_, PathOf(label)).ReadText(kStampAttribute)) >> std::hex >>
       stamp.owner >> stamp.rows >> stamp.rows_hash >> stamp.form;
+  if (stamp.owner == OwnerOf(label, early_id_)) stamp.owner = OwnerOf(label, archive_id_);
   return stamp;
 }
 
 Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archive, bool is_last) {
   const Result<archive::Catalog> catalog = archive::Catalog::Read(archive->folder);
   if (!catalog) return Fail(catalog.error());
-  archive_id_ = catalog->id != 0 ? catalog->id : catalog->mark;
+  early_id_ = HashOf(catalog->mark, dataset::ChecksumOfText(catalog->recipe.Describe()));
+  archive_id_ = catalog->id != 0 ? catalog->id : early_id_;
   std::optional<Source> source;
   std::map<std::string, Rows> files;
   Status status;
@@ -116,13 +121,15 @@ Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archi
 Status Outputs::SetAsideIfUntrue(const dataset::ArchivedRows& archive, const std::string& label,
                                  const Rows& rows) {
   const Stamp has = StampOf(label);
-  if (has.owner != OwnerOf(label) ||
+  if (has.owner != OwnerOf(label, archive_id_) ||
       (has.rows <= rows.size() &&
        has.rows_hash == HashOfRows(archive, std::span(rows).first(has.rows)))) {
     return {};
   }
   const fs::path aside = PathOf(label).native() + ".rewound";
-  return RenameLastingly(PathOf(label), aside).map([&] {
+  const Status renamed = RenameLastingly(PathOf(label), aside);
+  if (!renamed && !Exists(PathOf(label)) && Exists(aside)) return {};  // Another run was quicker.
+  return renamed.map([&] {
     options_.tell(fmt::format("The archive has taken back rows of {}, which is now {}",
                               Quoted(PathOf(label).native()), Quoted(aside.filename().native())));
   });
@@ -134,7 +141,7 @@ Status Outputs::Refresh(const Source& source, const std::string& label, const Ro
   const fs::path path = PathOf(label);
   return dataset::Dataset::Of(source.archive(), rows.front(), rows.back())
       .and_then([&](const dataset::Dataset& part) -> Status {
-        const Stamp wanted{OwnerOf(label), rows.size(), rows_hash,
+        const Stamp wanted{OwnerOf(label, archive_id_), rows.size(), rows_hash,
                            HashOf(ChecksumOf(Encode(part.variables())),
                                   ChecksumOf(Encode(part.attributes())), choices_.deflate)};
         const Stamp has = Exists(path) ? StampOf(label) : Stamp{wanted.owner};
@@ -142,6 +149,9 @@ Status Outputs::Refresh(const Source& source, const std::string& label, const Ro
           options_.tell(fmt::format("{} is up to date", Quoted(path.native())));
           return {};
         }
+        if (std::error_code unknown; fs::is_other(path, unknown) || fs::is_directory(path, unknown))
+          return Fail(Code::kDenied, "{} is no plain file: give another --to",
+                      Quoted(path.native()));
         if (has.owner == wanted.owner || choices_.replace)
           return Write(source, part, label, rows, wanted);
         return Fail(

@@ -32,7 +32,7 @@ class Outputs {
   [[nodiscard]] std::filesystem::path PathOf(const std::string& label) const;
   // Of the files that exist.
   [[nodiscard]] std::vector<std::string> Labels() const;
-  [[nodiscard]] std::uint64_t OwnerOf(const std::string& label) const;
+  [[nodiscard]] std::uint64_t OwnerOf(const std::string& label, std::uint64_t archive) const;
   [[nodiscard]] Stamp StampOf(const std::string& label) const;
   [[nodiscard]] Status Refresh(const Source& source, const std::string& label, const Rows& rows);
   [[nodiscard]] Status Write(const Source& source, const dataset::Dataset& part,
@@ -45,6 +45,8 @@ class Outputs {
   const archive::Options& options_;
   archive::Crew crew_;
   std::uint64_t archive_id_ = 0;
+  // What stands for that in a folder of release 0.4.0, until a later one gives it an id.
+  std::uint64_t early_id_ = 0;
   // The hashes of the rows that this run has seen to. The user may have moved those files since.
   std::map<std::string, std::uint64_t> done_;
 };

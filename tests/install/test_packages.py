@@ -58,6 +58,23 @@ def assert_hands_off(prefix: Path, home: Path, consumer: str) -> None:
         as_user("sluice", "down", "--dir", "cluster", "--discard")
 
 
+def assert_converts(prefix: Path, home: Path) -> None:
+    """`sluice convert` finds the host's netCDF, and that works beside the bundled libraries."""
+    environment = {"PATH": f"{prefix}/bin", "SLUICE_CLUSTER": f"{home}/other/cluster.json"}
+    plainly = partial(run, cwd=home, env=environment)
+    plainly("sluice", "up", "--dir", "other", "--nodes", 3, "--memory", "128MiB", "--flash", 0)
+    try:
+        plainly("sluice", "subscribe", "bytes", "archive")
+        plainly("sluice", "declare", "bytes", 0, "--bytes=3", "--participants=1", "--consumers=0")
+        plainly("sluice", "put", "bytes", 0, "-", "--participant=0", "--offset=0", input="abc")
+        plainly("sluice", "close", "bytes")
+        plainly("sluice", "archive", "bytes", "--to", "saved")
+    finally:
+        plainly("sluice", "down", "--dir", "other", "--discard")
+    plainly("sluice", "convert", "saved", "--to", "saved.nc")
+    assert "97, 98, 99" in run("ncdump", home / "saved.nc")
+
+
 def package(generator: str, pattern: str, home: Path) -> Path:
     run("cpack", "-G", generator, "-B", home, cwd=BUILD)
     (file,) = home.glob(pattern)
@@ -99,15 +116,18 @@ def test_the_tarball_needs_only_the_c_and_cpp_runtimes(home: Path) -> None:
     )
     (home / "consume_py").chmod(0o755)
     assert_hands_off(prefix, home, "consume_py")
+    assert_converts(prefix, home)
 
 
 def test_the_deb_depends_on_debians_libraries(home: Path) -> None:
     deb = package("DEB", "*.deb", home)
     assert "libisal2" in run("dpkg-deb", "--field", deb, "Depends")
+    assert "libnetcdf" in run("dpkg-deb", "--field", deb, "Recommends")
     run("dpkg-deb", "--extract", deb, home / "root")
     assert not list(home.glob("root/**/libisal*.so*"))
     build_with_pkg_config(home / "root/usr", home)
     assert_hands_off(home / "root/usr", home, "consume_c")
+    assert_converts(home / "root/usr", home)
 
 
 def offline_without_root() -> list[str]:

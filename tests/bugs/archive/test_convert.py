@@ -40,6 +40,13 @@ def put_two_days(cluster: Cluster) -> None:
     put_stream(cluster, ARRAYS, hours)
 
 
+def put_for_two_archives(cluster: Cluster, first: int = 0) -> None:
+    declaration = sluice.Declaration([TIME], consumers={"archive": 1, "means": 1})
+    with cluster.connect().writer("s") as model:
+        for step in first, first + 1:
+            model.put(step, {"time": np.array(float(step))}, declaration)
+
+
 def two_days(lab: Lab) -> None:
     cluster = lab.up("--nodes", 3)
     put_two_days(cluster)
@@ -74,6 +81,20 @@ def test_cdo_finds_time_and_grid_in_archives_of_0_5(lab: Lab) -> None:
     assert "curvilinear" in cdo("griddes", "means.nc")
     assert first_point("means.nc") == ["3", "10", "17", "24", "31", "38", "44.5"]
     assert loaded("means.nc").tas.cell_methods == "time: mean"
+
+
+def test_folders_of_0_4_know_their_own_files(lab: Lab) -> None:
+    old = lab.up("--nodes", 3, name="old", program=program_of("0.4.0"))
+    old.call(put_for_two_archives)
+    archive(old).must()
+    archive(old, "--mean", 2, "--group", "means", to="means").must()
+    convert().must()
+    assert "was not made from this archive" in convert(folder="means").err
+    cluster = lab.up("--nodes", 3)
+    put_for_two_archives(cluster, first=1)
+    archive(cluster, "--replace").must()
+    convert().must()
+    assert raw("out.nc", "step") == [0, 1, 2]
 
 
 def test_rows_without_a_time_get_a_file_of_their_own(lab: Lab) -> None:
@@ -147,6 +168,11 @@ def test_files_go_by_the_bounds_and_only_its_own_are_replaced(lab: Lab) -> None:
     assert "--replace" in convert().err
     assert Path("out.nc").read_text() == "mine"
     convert("--replace").must()
+    convert(to="all_1.nc").must()
+    convert("--per", "year", to="all.nc").must()
+    assert Path("all_1.nc").exists()
+    os.mkfifo("pipe.nc")
+    assert "no plain file" in convert("--replace", to="pipe.nc").err
     assert "lies in the archive" in convert(to="out/tas/../x.nc").err
     assert "is no archive" in convert(folder="typo").err
     assert "is a folder" in convert(to=".").err
