@@ -76,3 +76,23 @@ A folder of 0.5.0 has no typed description. The converter works that out in memo
 No CF checker was at hand. Instead a test compares the files' definitions with those of a conforming model's own file.
 Reading one header against the conventions found three faults, now fixed: fixed bounds had gained units, a scalar coordinate had gained
 a `_FillValue`, and the float64 mean of packed integers had a float32 `scale_factor`.
+
+## Trying to break it
+
+Two followers and pairs of plain runs went through about 30 rewinds each of an archive of steps, and of one of daily means in two parts. All files
+equalled the archive in the end, and of two runs at once at most one failed. So did what 30 kills left, and disks of seven sizes left no draft.
+`--replace`, an abort, `--every`, `prune`, gaps, float32 times with new units, a moving coordinate and running archives of 0.4.0 and 0.5.0 gave
+the right values. These did not:
+
+| Fault | Now |
+|---|---|
+| CDO, reading a stream or an archive through the netCDF layer, averaged a step without a time into the epoch's day: 5 in place of 1 | The layer refuses to open it. Leaving the row out would give a shorter file. A step that shares only coordinates with the others is still shown |
+| In `hours since 2000-01-01 2300` the hour was read as a zone, so days were 46 hours off. `200001` was a year, and `99:99` an hour | Packed hours and dates are read as UDUNITS reads them, and impossible ones are refused |
+| Bounds whose units are only `days`, as FMS writes them, gave no dates | They count from their time's date |
+| Two folders of 0.4.0 from one stream overwrote each other's files, and disowned their own once a later release had written there | The options count too, and the earlier name stays valid |
+| `--per year` to `all.nc` set aside a whole archive in `all_1.nc` | The owner's hash says whether the name has a date |
+| A pipe at the file's name hung the command | What is no plain file is refused, even with `--replace` |
+| A climatology's mean named `bounds` too, which CF forbids | It gains none |
+
+A plain `to_netcdf` of a store whose axis is `step` still misleads CDO, so that stays a known issue. The tarball and the Debian package
+both convert, and the package now recommends netCDF. The portable tarball was not tried.

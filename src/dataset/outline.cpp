@@ -52,6 +52,8 @@ class Outliner {
     }
     outline_.archived = outline_.rows.size();
     if (outline_.rows.empty()) return;
+    first_place_ = std::ranges::count_if(
+        archive_->rows, [&](const ArchivedRow& row) { return row.step < sources.first_step; });
     outline_.attributes = archive_->shown.attributes;
     std::map<std::string, std::string> vacated;  // Names of values that no shown row has, by array.
     for (const ShownVariable& each : archive_->shown.variables) {
@@ -83,7 +85,7 @@ class Outliner {
     if (outline_.rows.empty()) outline_.attributes = declaration.attributes;
     outline_.rows.push_back({step.step(), step.fingerprint()});
     const bool repeats = last_ != nullptr && (last_ == &declaration || *last_ == declaration);
-    last_ = &declaration;
+    last_ = declarations_.emplace_back(&declaration);
     Status status;
     for (const ArraySpec& array : declaration.arrays) {
       if (!status || IsAdiosMetadata(array)) continue;
@@ -108,6 +110,7 @@ class Outliner {
   Outline Finish() && {
     const Declaration all{.arrays = outline_.variables, .attributes = outline_.attributes};
     outline_.axis = RecordAxisOf(all).value_or("step");
+    outline_.undated = FirstUndated(all);
     for (ArraySpec& variable : outline_.variables) {
       if (variable.fixed) continue;
       variable.dims.insert(variable.dims.begin(), outline_.axis);
@@ -124,6 +127,34 @@ class Outliner {
     std::optional<Checksum> values{};  // If it has no record axis.
     std::uint64_t fixed_sum = 0;       // A step with this one has those values.
   };
+
+  [[nodiscard]] bool Has(std::size_t row, const Known& known) const {
+    if (row < outline_.archived)
+      return known.stored != nullptr && archive_->Has(*known.stored, first_place_ + row);
+    return std::ranges::count(declarations_[row - outline_.archived]->arrays, known.declared.name,
+                              &ArraySpec::name) > 0;
+  }
+
+  [[nodiscard]] std::optional<Step> FirstUndated(const Declaration& all) const {
+    const auto time = arrays_.find(outline_.axis);
+    if (time == arrays_.end()) return std::nullopt;
+    std::vector<std::size_t> dated;
+    std::vector<std::size_t> undated;
+    for (std::size_t row = 0; row < outline_.rows.size(); ++row)
+      (Has(row, time->second) ? dated : undated).push_back(row);
+    if (undated.empty()) return std::nullopt;
+    const ArrayNames coordinates = CoordinatesOf({}, all);
+    auto first = undated.end();
+    for (const auto& array : arrays_) {
+      const ArraySpec& variable = all.arrays[array.second.variable];
+      const auto has_it = [&](std::size_t row) { return Has(row, array.second); };
+      if (!variable.fixed && !coordinates.contains(variable.name) &&
+          std::ranges::any_of(dated, has_it)) {
+        first = std::find_if(undated.begin(), first, has_it);
+      }
+    }
+    return first != undated.end() ? std::optional(outline_.rows[*first].step) : std::nullopt;
+  }
 
   [[nodiscard]] Step LastArchived() const {
     return std::ranges::lower_bound(archive_->rows, outline_.rows.back().step, {},
@@ -237,6 +268,8 @@ class Outliner {
   Outline outline_;
   const ArchivedRows* archive_;
   const LiveRows* live_;
+  std::size_t first_place_ = 0;                   // Of the first row, in the archive.
+  std::vector<const Declaration*> declarations_;  // Of the live rows.
   const Declaration* last_ = nullptr;
   std::map<std::string, Known> arrays_;
   std::map<std::string, OpenStep> first_steps_;  // Of fixed arrays, which are read only if need be.

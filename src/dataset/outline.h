@@ -31,6 +31,7 @@ struct Outline {
   std::vector<Attribute> attributes{};
   std::vector<ArraySpec> variables{};
   std::vector<Origin> origins{};  // By variable.
+  std::optional<Step> undated{};
 };
 
 // `steps` are the live ones that follow the archive's rows, in order.

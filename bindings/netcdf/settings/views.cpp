@@ -1,5 +1,6 @@
 #include "settings/views.h"
 
+#include "base/text.h"
 #include "settings/launch.h"
 
 namespace sluice::netcdf {
@@ -29,6 +30,16 @@ Result<dataset::Dataset> ReadView(const fs::path& path, const Connect& connect) 
       });
 }
 
+// CDO reads a missing time as the date that the units count from, and averages the row into that.
+Result<dataset::Dataset> UnlessUndated(dataset::Dataset dataset) {
+  const std::optional<Step> step = dataset.undated();
+  if (!step) return dataset;
+  return Fail(Code::kConflict,
+              "step {} has fields but no {}, so tools would give it a false date: read these steps "
+              "with xarray, or `sluice convert` their archive",
+              *step, Quoted(dataset.axis()));
+}
+
 }  // namespace
 
 std::optional<dataset::Sources> SourcesNamed(std::string_view word) {
@@ -48,13 +59,16 @@ std::optional<dataset::Sources> SourcesNamed(std::string_view word) {
 
 Result<dataset::Dataset> OpenNamed(dataset::Sources sources, const Connect& connect,
                                    Timeout patience) {
-  if (sources.stream.empty()) return dataset::Dataset::Open(sources, std::nullopt, patience);
+  const auto open = [&](const std::optional<Client>& client) {
+    return dataset::Dataset::Open(sources, client, patience).and_then(UnlessUndated);
+  };
+  if (sources.stream.empty()) return open(std::nullopt);
   return connect().and_then([&](const Client& client) {
-    Result<dataset::Dataset> named = dataset::Dataset::Open(sources, client, patience);
+    Result<dataset::Dataset> named = open(client);
     if (named) return named;
     std::error_code error;
     sources.stream = StreamOfPath(fs::weakly_canonical(fs::absolute(sources.stream, error), error));
-    Result<dataset::Dataset> of_path = dataset::Dataset::Open(sources, client, patience);
+    Result<dataset::Dataset> of_path = open(client);
     const bool says_more =
         !of_path && named.error().code == Code::kNotYet && of_path.error().code != Code::kNotYet;
     return of_path || says_more ? of_path : named;

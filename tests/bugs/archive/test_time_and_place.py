@@ -9,11 +9,11 @@ import pytest
 import xarray
 
 import sluice
-from lab import BUILD, SLUICE, Lab, expect, run
+from lab import BUILD, SLUICE, Lab, expect, open_bug, run
 from lab.adios import adios
 from lab.archives import archive, opened, put_and_archive
 from lab.cluster import Cluster
-from lab.commands import ROOT
+from lab.commands import ROOT, Outcome
 from lab.models import put_stream
 from lab.releases import program_of
 
@@ -110,6 +110,41 @@ def test_plain_netcdf_makes_cdo_average_two_days(lab: Lab) -> None:
     operators = "outputf,%g -selindexbox,1,1,1,1 -daymean -selname,tas"
     means = run("cdo", "-s", *operators.split(), "hours.nc").must().out.decode().split()
     expect(means == ["11.5", "35.5"], means)
+
+
+@open_bug("late_time_is_not_the_archives_axis")
+def test_late_time_is_not_the_archives_axis(lab: Lab, trigger: bool) -> None:
+    time, area = ARRAYS[0], ARRAYS[-1]
+    dated = ([time, area], {"time": np.array(0.5), "area": np.ones((), np.float32)})
+    first = ([area], {"area": np.ones((), np.float32)}) if trigger else dated
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("subscribe", "s", "archive").must()
+    store = put_and_archive(cluster, [first, dated])
+    assert store is not None
+    expect(store.area.dims == ("time",), store.area.dims)
+
+
+def test_cdo_dates_a_row_without_a_time(lab: Lab) -> None:
+    """A first step that has only the grid does no harm."""
+    if not (BUILD / "lib" / "libsluice_netcdf.so").exists():
+        pytest.skip("the netCDF layer is not built")
+
+    def first_day(name: str) -> Outcome:
+        operators = "outputf,%g -seldate,2000-01-01 -daymean -selname,area"
+        return run(SLUICE, "run", "--netcdf", "--", "cdo", "-s", *operators.split(), name)
+
+    time, area, cells = ARRAYS[0], ARRAYS[-1], ARRAYS[-3]
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("subscribe", "s", "archive").must()
+    with cluster.connect().writer("s") as model:
+        model.put(0, {"cells": np.ones((2, 2), np.float32)}, sluice.Declaration([cells]))
+        model.put(1, {"time": 0.5, "area": np.float32(1)}, sluice.Declaration([time, area]))
+        assert first_day("sluice:s").must().out.split() == [b"1"]
+        model.put(2, {"area": np.float32(9)}, sluice.Declaration([area]))
+    live = first_day("sluice:s")
+    archive(cluster).must()
+    for read in live, first_day("out"):
+        expect(read.code != 0 and "step 2 has fields but no 'time'" in read.err, read)
 
 
 def test_old_folder_changes_its_axis_at_a_rewind(lab: Lab) -> None:
