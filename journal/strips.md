@@ -56,7 +56,7 @@ By itself that took a section from 89 to 93 ms to 81 to 91, which is within this
 ## Thin reads around a slow node
 
 Parity covers packed bytes, so a thin read of a packed fragment whose node is shunned fetched the whole stripe. Another node of the stripe now rebuilds it once for all readers.
-In [the bug's test](bugs/thin_packed_reads_rebuild_around_slow_node.md), 1,024 readers behind 100 Mbit/s read 25 MiB while the nodes pause in turn.
+In [the bug's first test](bugs/thin_packed_reads_rebuild_around_slow_node.md), 1,024 readers behind 100 Mbit/s read 25 MiB while the nodes pause in turn.
 
 | | MiB that the readers' host received |
 |---|---|
@@ -65,6 +65,24 @@ In [the bug's test](bugs/thin_packed_reads_rebuild_around_slow_node.md), 1,024 r
 | **Three, asked regardless, and the fragment's own node again between them** | 81 to 135, in ten |
 
 Raw values take 66 to 124. The helper's copies take up to 2 MiB, and a helper with no room refuses. So a dead node's fragments that very many different readers want at once still fall back to whole stripes.
+
+## Trying to break it
+
+No wrong byte was found.
+
+| What was tried | Where it is kept |
+|---|---|
+| 154 drawn fields of 14 types on real nodes, with fills, NaNs, `keep_bits`, Fortran's order and index lists. Boxes at strips' edges, strides, picked columns and statistics were read before and after a node's death | `test_strips_are_read_exactly` has 14 |
+| Picks and summaries from strips of all 16 types, against the raw fragment | `Strips` |
+| Rows of 1 to 81 elements in all three kernels, and on aarch64. Packing in dirty memory. Six stored fragments with bands | `GoldenFragments` |
+| Those unit tests, and four minutes of libFuzzer with bands in its corpus, under AddressSanitizer and UBSan | The `packed_fragment` target |
+| Shared rebuilds with pauses, a second node dead or cut off, rewinds and releases, in 226 simulated runs of up to 40 seeds | `ThinReadersTest` has two seeds |
+| The stores that 0.5.0 left | `tests/bugs/upgrade` |
+
+**The bug's test on real processes failed once by chance,** unoptimised at a load of 150, with 151 MiB received when its 40 s ran out. Its rows of 64 KiB get no strips, so the nodes unpack the whole step for each
+of 1,024 readers, which is 25 GiB. Optimised, that took 15 to 34 s. More patience would not make it safe: a starved helper sends its readers away after half a second, and they then fetch whole stripes, as they should.
+So the test moved to the simulator, whose clock ignores the machine's. It has 256 readers and a step of 6 MiB, with the same link, pauses and 40 s. The limit is still 8 times the step, but now counts what the nodes send each other too.
+In 40 seeds they sent 1.4 to 6.0 times the step, and around a dead node 1.0 to 1.6. With the helpers switched off, both tests fail: the nodes had sent 43 and 54 times the step when the first stopped, and 62 in the second.
 
 ## One large get
 

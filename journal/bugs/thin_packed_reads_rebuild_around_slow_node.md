@@ -9,6 +9,6 @@
 **Fix.** Readers ask another node of the stripe, which all of them choose alike. It rebuilds the fragment once, keeps it while it is in use, and gathers from it.
 If it refuses, or takes over half a second, the reader rebuilds for itself as before. [Strips](../strips.md#thin-reads-around-a-slow-node) has the figures.
 
-**Test.** `test_thin_packed_reads_rebuild_around_slow_node`, and `RebuiltCopiesTest`.
+**Test.** `ThinReadersTest` and `RebuiltCopiesTest`. The first test, on real processes, [depended on time](../strips.md#trying-to-break-it).
 
 **Cost.** Up to 2 MiB of a node's heap. Where the stripe cannot be read at all, a thin get may learn that half a second later.

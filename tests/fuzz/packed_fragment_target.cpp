@@ -2,7 +2,7 @@
 #include "fuzz/target.h"
 #include "packing/packed_fragment.h"
 #include "store/reply_plan.h"
-#include "unit/packing/sample_blocks.h"
+#include "unit/packing/sample_fields.h"
 
 namespace sluice::fuzz {
 namespace {
@@ -22,13 +22,9 @@ bool GathersFromPacked(const PackedRead& read) {
   Bytes reply(plan->reply_bytes());
   if (!store::BuildReply(request, *plan, read.fragment, reply)) return false;
 
-  const auto blocks = packing::PackedFragment::Open(read.fragment).value();
-  Bytes room(packing::kUnpackingBytes);
-  Bytes raw;
-  const auto append = [&](auto, ByteView block) {
-    raw.insert(raw.end(), block.begin(), block.end());
-  };
-  if (!blocks.Unpack(0, blocks.span(), room, append)) return true;
+  const std::optional<Bytes> unpacked = packing::UnpackedFragment(read.fragment);
+  if (!unpacked) return true;
+  const Bytes& raw = *unpacked;
   const wire::DataRequest of_raw{1, wire::ReadSelection{{}, read.parts}};
   Bytes expected(reply.size());
   Check(store::BuildReply(of_raw, store::PlanReply(of_raw, raw.size()).value(), raw, expected) &&
@@ -56,6 +52,17 @@ Corpus<PackedRead> PackedReads() {
     corpus.refused.push_back({{{{std::ssize(raw) - 1, 2}, 0, 2}}, read.fragment});
     corpus.refused.emplace_back(read).fragment.pop_back();
     corpus.refused.emplace_back(read).fragment[16] ^= std::byte{1};  // The first block's checksum.
+  }
+  for (const std::uint64_t row : {50U, 127U}) {  // These have bands.
+    const packing::Stretch stretch{{DType::kFloat32, row, 20}, 70 * kKiB, 4 * row + 9};
+    const auto pitch = static_cast<std::int64_t>(4 * row);
+    const geometry::Picks columns({0, 3, 20});
+    const PackedRead read{
+        {{{40, 8, {{100, pitch}}}, 0, 800}, {{3, 4, {{90, pitch}, {3, 4, columns}}}, 5, 1000}},
+        packing::PackedField(packing::SampleField(stretch, 1), stretch)};
+    corpus.sound.push_back(read);
+    corpus.refused.emplace_back(read).fragment[0] = std::byte{1};  // That format has none.
+    corpus.refused.emplace_back(read).fragment.pop_back();
   }
   return corpus;
 }

@@ -20,7 +20,7 @@ HOST = 30
 
 
 def expect_columns_to_be_read(
-    lab: Lab, readers: int, shape: list[int], slow_nodes: Sequence[int] = (), packed: bool = False
+    lab: Lab, readers: int, shape: list[int], slow_nodes: Sequence[int] = ()
 ) -> None:
     network = Network()
     cluster = lab.nodes(10, network=network)
@@ -30,7 +30,7 @@ def expect_columns_to_be_read(
 
     workload = {
         "name": "columns",
-        "values": "sea" if packed else "noise",
+        "values": "noise",
         "steps": 1,
         "cluster": {"nodes": 10, "memory": "64MiB"},
         "arrays": [{"name": "field", "dtype": "float32", "shape": shape}],
@@ -49,8 +49,7 @@ def expect_columns_to_be_read(
         "40s",
     ]
     with ThreadPoolExecutor(1) as pool:
-        env = {"SLUICE_PACKING": "on"} if packed else {}
-        running = pool.submit(run, *place, SLUICE, "bench", "columns.json", *options, env=env)
+        running = pool.submit(run, *place, SLUICE, "bench", "columns.json", *options)
         for node in cycle(slow_nodes):
             if running.done():
                 break
@@ -80,7 +79,3 @@ def test_crowded_host_chokes_its_link(lab: Lab, trigger: bool) -> None:
 def test_thin_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
     """The nodes pause in turn, though never for long enough to be taken for dead."""
     expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else ())
-
-
-def test_thin_packed_reads_rebuild_around_slow_node(lab: Lab, trigger: bool) -> None:
-    expect_columns_to_be_read(lab, 1024, [400, 16384], range(10) if trigger else (), packed=True)

@@ -6,12 +6,14 @@
 #include "packing/packed_fragment.h"
 #include "packing/unaligned.h"
 #include "store/reply_plan.h"
+#include "unit/packing/sample_fields.h"
 
 namespace sluice::store {
 namespace {
 
 using packing::PackedFragment;
 using packing::Stretch;
+using packing::UnpackedFragment;
 using Part = wire::ReadSelection::Part;
 
 // Half of its bits are noise, so no two places are alike.
@@ -30,17 +32,9 @@ Bytes Packed(ByteView raw, const std::vector<Stretch>& stretches) {
   return packed;
 }
 
-std::optional<Bytes> Unpacked(ByteView packed) {
-  const auto fragment = PackedFragment::Open(packed);
-  Bytes room(packing::kUnpackingBytes);
-  Bytes raw;
-  const auto append = [&](auto, ByteView more) { raw.insert(raw.end(), more.begin(), more.end()); };
-  if (!fragment || !fragment->Unpack(0, fragment->span(), room, append)) return std::nullopt;
-  return raw;
-}
-
-std::optional<Bytes> Gathered(ByteView fragment, bool packed, const std::vector<Part>& parts) {
-  const wire::DataRequest request{1, wire::ReadSelection{{}, parts, {}, packed}};
+std::optional<Bytes> Gathered(ByteView fragment, bool packed, const std::vector<Part>& parts,
+                              const std::vector<wire::ReadSelection::Elements>& summarized = {}) {
+  const wire::DataRequest request{1, wire::ReadSelection{{}, parts, {}, packed, summarized}};
   const ReplyPlan plan = PlanReply(request, fragment.size()).value();
   Bytes reply(plan.reply_bytes());
   return BuildReply(request, plan, fragment, reply) ? std::optional(reply) : std::nullopt;
@@ -85,9 +79,54 @@ TEST(Strips, AnySelectionIsTheSameAsFromTheRawFragment) {
       for (Part& part : parts) part = DrawPart(grid.row * SizeOf(grid.dtype), raw.size(), random);
       ASSERT_EQ(Gathered(packed, true, parts), Gathered(raw, false, parts)) << seed;
     }
-    ASSERT_EQ(Unpacked(packed), raw) << seed;
+    ASSERT_EQ(UnpackedFragment(packed), raw) << seed;
   }
   EXPECT_GT(with_bands, 30);
+}
+
+// Picks some of the indices along one axis, if it has any. It may then be empty.
+Part WithPicks(Part part, std::int64_t bytes, std::mt19937_64& random) {
+  if (part.pattern.axes.empty()) return part;
+  geometry::Strided::Axis& axis = part.pattern.axes[random() % part.pattern.axes.size()];
+  const auto first = static_cast<std::int64_t>(random() % 5);
+  std::vector<std::int64_t> picks{first};
+  for (std::int64_t index = 1; std::cmp_less(index, axis.count); ++index) {
+    if (random() % 3 == 0) picks.push_back(first + index);
+  }
+  axis.count = picks.size();
+  axis.picks = geometry::Picks(std::move(picks));
+  return {part.pattern, part.pattern.PositionsBefore(0), part.pattern.PositionsBefore(bytes)};
+}
+
+// A strip that is wrongly turned down would leave the bytes of the seed before.
+TEST(Strips, SoAreIndexListsAndSummaries) {
+  for (std::uint64_t seed = 0; seed < 32; ++seed) {
+    std::mt19937_64 random(seed);
+    const packing::Grid grid{static_cast<DType>(seed % 16), 48 + random() % 700, random() % 40};
+    const Stretch stretch{grid, 70 * kKiB + random() % (200 * kKiB), random()};
+    const Bytes raw = Quiet(stretch.bytes, random);
+    const Bytes packed = Packed(raw, {stretch});
+    const auto bytes = static_cast<std::int64_t>(raw.size());
+    const auto pitch = static_cast<std::int64_t>(grid.row * SizeOf(grid.dtype));
+    // Of integers, whose sums are exact however they are cut.
+    const std::vector<wire::ReadSelection::Elements> summarized{{DType::kInt16}};
+    for (int read = 0; read < 12; ++read) {
+      Part part = DrawPart(pitch, bytes, random);
+      if (read % 4 == 0) {  // Scattered columns of every row.
+        const std::int64_t step = 4 + static_cast<std::int64_t>(random() % 40);
+        part.pattern = {-static_cast<std::int64_t>(random() % pitch),
+                        2,
+                        {{static_cast<std::uint64_t>(bytes / pitch), pitch},
+                         {1 + random() % (pitch / step), step}}};
+      }
+      part = WithPicks(part, bytes, random);
+      if (part.from + 2 >= part.to) continue;
+      part.to -= 1 - part.to % 2;  // It ends within an element, so all of its summary is defined.
+      const std::vector<Part> parts{part};
+      ASSERT_EQ(Gathered(packed, true, parts), Gathered(raw, false, parts)) << seed;
+      ASSERT_EQ(Gathered(packed, true, parts, summarized), Gathered(raw, false, parts, summarized));
+    }
+  }
 }
 
 TEST(Strips, AColumnNeedsOnlyItsOwn) {
@@ -124,7 +163,7 @@ Bytes WrittenByHand() {
 }
 
 TEST(Strips, AreStoredAsDocumented) {
-  const Bytes raw = Unpacked(WrittenByHand()).value();
+  const Bytes raw = UnpackedFragment(WrittenByHand()).value();
   ASSERT_EQ(raw.size(), 8);
   EXPECT_EQ(packing::Load<std::uint64_t>(raw.data()), 0x0706'0504'0302'0100U);
 }
@@ -136,7 +175,7 @@ TEST(Strips, ADamagedDirectoryIsRefusedOrStaysInBounds) {
     for (const int value : {0, 1, 2, 3, 4, 5, 8, 255}) {
       Bytes damaged = sound;
       damaged[at] = static_cast<std::byte>(value);
-      const std::optional<Bytes> raw = Unpacked(damaged);
+      const std::optional<Bytes> raw = UnpackedFragment(damaged);
       refused += raw ? 0 : 1;
       EXPECT_TRUE(!raw || raw->size() == PackedFragment::Open(damaged).value().span());
     }
