@@ -41,7 +41,6 @@ std::vector<std::string> EnvironmentWith(const std::map<std::string, std::string
 
 // Gives its wait status, or none if it was killed at the limit, with all that it has started.
 Result<std::optional<int>> Await(pid_t child, std::optional<Timeout> limit) {
-  const pid_t all = limit ? -child : child;
   const auto began = std::chrono::steady_clock::now();
   bool told = false;
   bool killed = false;
@@ -50,11 +49,18 @@ Result<std::optional<int>> Await(pid_t child, std::optional<Timeout> limit) {
     const pid_t ended = ::waitpid(child, &ending, polls ? WNOHANG : 0);
     if (ended == child) return killed ? std::nullopt : std::optional(ending);
     if (ended < 0 && errno != EINTR) return Fail(Code::kSystem, "cannot wait for the command");
-    if (launch::Interrupted() && !std::exchange(told, true)) ::kill(all, SIGTERM);
+    // With a limit it leads a group, but perhaps not yet.
+    if (launch::Interrupted() && !std::exchange(told, true) &&
+        (!limit || ::kill(-child, SIGTERM) != 0)) {
+      ::kill(child, SIGTERM);
+    }
     if (!polls) continue;
     const auto spent = std::chrono::floor<Timeout>(std::chrono::steady_clock::now() - began);
     killed = spent >= *limit;
-    if (killed) ::kill(all, SIGKILL);
+    if (killed) {
+      ::kill(child, SIGKILL);
+      ::kill(-child, SIGKILL);
+    }
     std::this_thread::sleep_for(std::clamp<Timeout>(spent / 16, 1ms, 50ms));
   }
 }
@@ -68,8 +74,8 @@ Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> en
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return Fail(Code::kSystem, "cannot start a process for {}", Quoted(command[0]));
-  if (limit) ::setpgid(child, child);  // In both, since either may run first.
   if (child == 0) {
+    if (limit) ::setsid();  // A mere process group would be stopped if it used the terminal.
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     std::signal(SIGXFSZ, SIG_DFL);
     if (::getppid() == parent) ::execvpe(arguments[0], arguments.data(), variables.data());

@@ -27,6 +27,16 @@ needs no new call: start a worker with wider limits. The client looks at each re
 Neither limit has a default. No time suits all work, and any number of deliveries would break a program that has a higher limit of its own, or a trainer
 that leaves its loop early many times.
 
+## What a second pair of eyes found
+
+`sluice work --time-limit` gave its command a process group, so that it could kill its children too. From a terminal, that is a background job: `stty -echo` was
+stopped, and its step set aside. The command now has a session of its own. It can use the terminal that it inherits, but cannot open `/dev/tty`.
+
+No step was freed unread, under any of the three mixes of limits. Four workers overran, dropped and released late through rewinds and the leader's death. Steps
+that were set aside outlasted a restart of all nodes and a reboot of each in turn. A late release after a rewind gets `rewound`.
+
+An export carries the count of deliveries, but no limits. So after an import the status names no step, and one that had only overrun is tried once more.
+
 ## Tests
 
 `bindings/python/tests/test_worker_groups.py` has both limits and the command. In the simulator, the workers of about half of the streams have a time limit near

@@ -1,6 +1,7 @@
 """Groups of workers, and waits for any of many streams, in Python and through the command."""
 
 import multiprocessing
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -264,4 +265,17 @@ def test_the_command_goes_on_past_steps_that_it_sets_aside(
     assert (done.returncode, done.stderr.count("passed the time limit, so")) == (1, 2)
     assert set_aside(client, stream) == [0, 1]
     assert work("--time-limit=1h", "true").returncode == 0
+    assert held_steps(client, stream) == []
+
+
+def test_a_command_with_a_time_limit_may_use_the_terminal(
+    cluster: Path, client: sluice.Client, stream: str
+) -> None:
+    with client.writer(stream) as writer:
+        put_steps(writer, range(1))
+    words = ["sluice", "work", "--cluster", str(cluster), stream, "analysis", "--time-limit=1m"]
+    keyboard, terminal = os.openpty()
+    with os.fdopen(keyboard, "rb"), os.fdopen(terminal, "rb") as typed:
+        in_foreground = ["setsid", "--ctty", "--wait", *words, "--", "stty", "-echo"]
+        subprocess.run(in_foreground, stdin=typed, check=True, timeout=WAIT)
     assert held_steps(client, stream) == []
