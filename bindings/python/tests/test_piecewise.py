@@ -362,6 +362,21 @@ def test_no_seal_passes_a_failed_add(
     check(client, stream, arrays)
 
 
+def test_a_dropped_draft_does_not_hide_an_abort(client: sluice.Client, stream: str) -> None:
+    arrays = fields(8)
+    writer, layout = client.writer(stream), declaration_of(arrays)
+    client.declare(stream, 0, layout)
+    with pytest.raises(ZeroDivisionError), writer.begin(0, layout) as draft:  # noqa: PT012
+        add_all(draft, arrays)
+        raise ZeroDivisionError
+    client.abort(stream, 0)
+    for name in arrays:
+        with pytest.raises(errors.AbortedError):
+            writer.put(0, {name: arrays[name]}, layout, seal=False)
+    with pytest.raises(errors.AbortedError):
+        writer.put(0, {}, layout)
+
+
 def test_nothing_else_ends_a_step_or_a_writer_over_a_draft(
     client: sluice.Client, stream: str
 ) -> None:

@@ -31,6 +31,11 @@ void AddUncovered(const Box& box, const std::vector<Box>& covers, std::vector<Bo
 
 auto CornersOf(const Box& box) { return std::tie(box.start, box.count); }
 
+// No seal can then leave a hole, so it may as well be told the same.
+bool IsStepOver(const Error& error) {
+  return error.code == Code::kAborted || error.code == Code::kAlreadyFreed;
+}
+
 }  // namespace
 
 bool IsRefusalForGood(const Error& error) {
@@ -71,6 +76,7 @@ Status UnsavedPuts::Call::Begin(const std::vector<Source>& pieces, bool seals, R
 void UnsavedPuts::Call::End(const Status& outcome) {
   if (!outcome && (notice_ || !IsRefusalForGood(outcome.error()))) return;
   const Bytes encoded = std::exchange(places_, {});
+  if (!outcome && IsStepOver(outcome.error())) unsaved_.failures_.erase(step_);
   if (!unsaved_.failures_.contains(step_)) return;
   const Places places = Decoded(encoded);
   outcome ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
