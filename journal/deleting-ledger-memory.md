@@ -20,6 +20,8 @@ borrows once every node has started again.
 
 The option is still accepted, with a note that it has no effect, so that old job scripts start.
 
+Clusters of 0.5.0 with ledgers of 6, 32, 40 and 100 MiB, in nodes of 64 to 256 MiB, were upgraded whole, also with a node rebooted before or afterwards.
+
 ## What it had hidden
 
 Two tests of a late rank's tiny puts gave the ledger a large share, so that only their bytes could run out. Without it they hung after 13,000 of 21,250 puts. The

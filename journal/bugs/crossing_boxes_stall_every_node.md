@@ -38,6 +38,10 @@ These are seconds of CPU for the last put, timed alone at -O2: against itself, a
 Samples of 8 from each set, with 512 pairs compared directly, did best. The first row's join took 0.20 with 6 and 256, 0.24 with 8 and 1,024, and 0.27 with 4
 and 512. A join touches every stored box, so a put first tries 16 of its own in the index, and keeps to that if it would be cheaper.
 
-**Test.** `test_crossing_boxes_stall_every_node`, and `BoxIndex.OffersEachMeetingPairOfManyBoxesOnce`.
+**Test.** `test_crossing_boxes_stall_every_node`, and `BoxIndex.OffersEachMeetingPairOfManyBoxesOnce`. The first runs alone: with
+three busy threads for each core, the other stream's slowest call took 0.8 to 1.7 s of its 3.
+
+**Review.** The join agreed with brute force on 1,500 drawn pairs of sets, with up to 9 axes, 140,000 boxes and indices near 2^64, and found all 4,795 planted
+overlaps. A real cluster judged 919 puts of several arrays and shared lists of boxes as NumPy did.
 
 **Cost.** A put's boxes are unpacked together while it is checked. Where several overlap, the message may name another pair than before.

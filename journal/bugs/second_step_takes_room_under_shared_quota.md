@@ -27,3 +27,8 @@ To let the large step pass the cap would need no hold, but would break the quota
 
 **Cost.** Backlogs are shorter where the largest steps only just fit. There, processes that take turns for several steps at a time must declare
 `open_steps`, as their error says.
+
+**Review.** That cost is real: 0.5.0 lets one process put two steps of 22 MiB before the other begins, under 68 MiB shared with a stream that once had 28 MiB of data
+in a step. Now it waits. Up to that put, the two programs make the same calls, so one of them must wait. The one that now does needs more than its quota at its
+peak, while the other does not. With quotas of 90 to 200 MiB and a stalled backlog, both releases admitted the same steps. See
+`test_processes_take_turns_under_shared_quota`.

@@ -2,6 +2,7 @@
 # alone at the end. Whole folders set theirs where they are defined. A build may lack any of these.
 set_tests_properties(
   HotPut.IsServedByNodesThatDoNotHoldIt
+  Memory.NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots
   VanishedMachine.CostsLittleAmong1000
   bugs.deleting.no_command_loses_a_step_without_discard
   bugs.full.a_growing_arena_outlasts_a_full_memory_folder
@@ -14,10 +15,8 @@ set_tests_properties(
   PROPERTIES COST 120)
 set_tests_properties(
   DeepBacklog.OfNothingButRecordsStopsWithinTheNodesMemory
-  Memory.NodesStayInBudgetWhileAFullLedgerIsSentAsSnapshots
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
   bindings.examples
-  bugs.catalogs.catalogs_with_nowhere_to_go
   bugs.catalogs.full_disk_stops_repair_of_backlog
   bugs.clients.queued_gets_never_time_out
   bugs.clients.queued_gets_overrun_their_timeout
@@ -31,9 +30,12 @@ set_tests_properties(
   bugs.recovery.shedding_node_never_gives_up_lost_step
   bugs.room.freed_step_blocks_next_backlog
   bugs.room.lagging_node_outgrows_memory
+  bugs.room.late_ranks_tiny_puts_go_on_once_later_steps_are_aborted
   bugs.room.monitors_take_the_models_loan
   bugs.room.opening_a_large_catalog_passes_memory
   bugs.room.returning_node_outgrows_memory
+  bugs.room.small_puts_that_fill_all_nodes_but_one_are_told_what_to_declare
+  bugs.room.unforeseen_small_puts_are_told_what_to_declare
   bugs.sites.lossy_link_doubles_puts
   bugs.sites.slow_name_server_stops_every_connection
   install.packages
@@ -50,7 +52,6 @@ set_tests_properties(
   bugs.archive.sparse_array_exhausts_the_archive
   bugs.recovery.pages_starve_logs_of_short_arenas
   bugs.room.simultaneous_gets_each_hold_all_lists
-  bugs.sites.crossing_boxes_stall_every_node
   python.sizes
   PROPERTIES RESOURCE_LOCK memory COST 1000)
 
@@ -60,6 +61,7 @@ set_tests_properties(
   bugs.clients.busy_link_hides_backpressure
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
+  bugs.sites.crossing_boxes_stall_every_node
   bugs.sites.crowded_host_chokes_its_link
   bugs.sites.many_small_gets_choke_their_host
   bugs.streams.k23_silent_node_delays_loss
