@@ -44,13 +44,36 @@ Fewer than eight idle clients send less by themselves, and do so. A client joins
 ### What it costs
 
 - A word waits for the next speaker, so the last renewal may come just after its rank has died. In ten seeded runs the latest verdict came after 2,292 ms, against 2,220 for ranks that ping alone.
-- A cut between one host and one node, which no other node sees, shows at the rank's next call or within 8 s. It was half a second. That call then waits for its gateway as if the cut had come just then.
+- A cut between one host and one node, which no other node sees, shows at the host's next ping to that node. That takes about 8 s over the number of its ranks that use the node, and was half a second. See below.
 - The leader hears of an idle client four times a second, not twice. Each time is 8 bytes.
 
 ### Wrong guesses
 
 - *A reader's ping is empty while its pins do not change.* The leader ends a stray pin only after an unbroken run of lists without it. So a client that has ever pinned a step pings for itself.
 - *Leaving word every other tick is enough.* A rank learns only at its next tick whether it was spoken for, so the gap could have reached 750 ms. It is 550 at most.
+
+### A cut that only one host sees
+
+At first each rank pinged its own gateway 8 s after its last ping. Ranks put together, so those pings came together too, and for 8 s the host tried only its speakers' gateways. A put in that time met every cut node in turn, with a patience that doubled.
+
+Now each rank has its own moment in the 8 s. One that leaves a silent gateway notes that in the shared memory, and all others then try theirs.
+
+| The slowest rank's put, in ms | Each pings alone | As first built | Now |
+|---|--:|--:|--:|
+| 48 processes, 3 of 6 nodes cut 3 s before, 16 bytes a rank (two cuts) | 33, 45 | 1,833, 189 | 30, 36 |
+| The same with 64 KiB a rank, which meets the cut on data links anyway | 1,104, 1,135 | 1,827, 1,143 | 1,172, 1,119 |
+| 64 simulated ranks, 4 of 8 nodes cut 4 s before (worst of six seeds) | 1 | 4,720 | 1 |
+| The same, 1 node cut 2 s before | 1 | 225 | 1 |
+| The same, 1 node cut 1 s before | 1 | 225 | 225 |
+
+An idle host of 128 simulated ranks sends 379 pings in 16 s, where it sent 324, and would send 4,096 with no voice.
+
+Trying every gateway twice a second would close the last row too. It was not built: 128 ranks use about 80 of 128 nodes, so most of the gain would go, to save one wait of 0.2 s that a large put has anyway.
+
+### On real processes
+
+Two runs with 30 ranks shared a host, with a fill timeout of 2 s. No rank was called lost while half of them were stopped again and again, the leader was paused, killed or cut off with a minority, a node could hear but not talk, or the host was cut off from three of five nodes.
+A stopped rank was lost after 2.2 s, and taken back when it ran again. When half were killed, just those were lost, from 2.0 s on. A rewind reached every quiet rank.
 
 ## What is left
 

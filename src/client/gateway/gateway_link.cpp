@@ -34,8 +34,6 @@ constexpr Duration kLeastStay = 250ms;
 constexpr Duration kIdleBeforeJoining = 1s;
 // An idle tick, and a little for the answer.
 constexpr Duration kLongestUnspokenFor = kLongestTick + kShortestTick;
-// One that is spoken for still tries its own way to its gateway, sooner than TCP would.
-constexpr Duration kOwnPingPeriod = 8s;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
@@ -340,8 +338,9 @@ bool GatewayLink::RenewWithHost() {
       NoteHeard();
     }
     ping.neighbours = voice_->TakeWords();
-    const Duration period = is_spoken_for ? kOwnPingPeriod : kLeasePeriod;
-    if (ping.neighbours.empty() && now - pinged_at_ < period) return true;
+    const bool is_due =
+        now - pinged_at_ >= kLeasePeriod && (!is_spoken_for || voice_->OwesOwnPing(pinged_at_));
+    if (ping.neighbours.empty() && !is_due) return true;
   }
   SendPing(std::move(ping));
   return true;
@@ -408,6 +407,7 @@ void GatewayLink::Watch(Duration period) {
   patience_ = std::min(2 * patience_, kMostGatewayPatience);
   patience_changed_at_ = now;
   if (node_) hooks_.on_silent(*node_);
+  if (voice_) voice_->NoteSilentGateway();
   ++silences_;
   if (!ever_answered_) silent_.push_back(address_);
   const bool others_are_prompt = witnessed_at_ && kRoundTripsToConnect * witness_took_ < silence;

@@ -9,7 +9,7 @@ namespace sluice::client {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in HostVoice::Memory.
-constexpr int kVoiceVersion = 1;
+constexpr int kVoiceVersion = 2;
 constexpr std::size_t kVoiceSlots = 4096;
 constexpr std::size_t kSlotsTried = 32;
 constexpr Duration kSlotLapse = 2s;
@@ -19,6 +19,8 @@ constexpr Duration kSpeakingPeriod = kLongestLeaseGap / 4;
 constexpr Duration kWordLife = kLongestLeaseGap * 3 / 5;
 // Fewer send less by themselves.
 constexpr std::size_t kLeastCrowd = 8;
+// Sooner than TCP would probe.
+constexpr Duration kOwnPingPeriod = 8s;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ struct HostVoice::Slot {
 
 struct HostVoice::Memory {
   std::atomic<Instant> spoke_at;
+  std::atomic<Instant> met_silence_at;
   std::atomic<std::uint64_t> view;  // Of the last speaker to have been answered.
   std::array<Slot, kVoiceSlots> slots;
 };
@@ -70,6 +73,18 @@ Instant HostVoice::SpokenForAt(std::uint64_t view) const {
   const Instant at = slot_->spoken_for_at;
   return at <= loop_.Now() ? at : Instant::min();
 }
+
+// Each has its own moment in the period, so that the host tries some gateway all the time.
+bool HostVoice::OwesOwnPing(Instant pinged_at) const {
+  const Instant now = loop_.Now();
+  const Instant met_silence_at = memory_.met_silence_at;
+  if (pinged_at < met_silence_at && met_silence_at <= now) return true;
+  const Duration phase(static_cast<std::uint64_t>(own_) % kOwnPingPeriod.count());
+  const auto round = [&](Instant at) { return (at + phase).time_since_epoch() / kOwnPingPeriod; };
+  return round(pinged_at) != round(now);
+}
+
+void HostVoice::NoteSilentGateway() { memory_.met_silence_at = loop_.Now(); }
 
 std::vector<SessionId> HostVoice::TakeWords() {
   const Instant now = loop_.Now();

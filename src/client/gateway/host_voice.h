@@ -26,6 +26,11 @@ class HostVoice {
   // `view` sums up what it knows of the cluster. It has no mark if the speaker knew otherwise.
   [[nodiscard]] Instant SpokenForAt(std::uint64_t view) const;
 
+  // Whether one that is spoken for, and last pinged then, is to try its own way to its gateway.
+  [[nodiscard]] bool OwesOwnPing(Instant pinged_at) const;
+  // The host may be cut off from other nodes too, so all try theirs now.
+  void NoteSilentGateway();
+
   // Those for whom this client is to ping now. None if it is not its turn, or they are few.
   [[nodiscard]] std::vector<SessionId> TakeWords();
   // A node with a leader has answered that ping.

@@ -47,6 +47,22 @@ class IdleHost : public Users {
     Pass(duration);
     return sum() - before;
   }
+  // From nodes that still hear each other, so that no other host notices.
+  void CutOff(std::size_t nodes) {
+    for (const Machine& machine : cluster.machines()) {
+      if (machine.id + nodes < cluster.machines().size()) continue;
+      world.network().Cut("host", machine.address);
+      world.network().Cut(machine.address, "host");
+    }
+  }
+  Duration SlowestPut() {
+    const Instant began = world.Now();
+    std::vector<Call<void>> puts;
+    for (auto writer = writers.begin(); User & user : users)
+      puts.push_back(user.StartPut(*writer++, 1, User::EmptyStep(users.size())));
+    for (const Call<void>& put : puts) test::Must(users.front().Wait(put));
+    return world.Now() - began;
+  }
   User& Any() { return *std::next(users.begin(), world.rng().Below(users.size())); }
 
   std::list<User> users;
@@ -123,12 +139,16 @@ TEST(HostVoice, RanksHaveLeftASilentGatewayBeforeTheirNextCall) {
         host.cluster.machines(), [](const Machine& one) { return !one.node->Leading(); });
     silent.process->Pause();
     host.Pass(1200ms);
-    const Instant began = host.world.Now();
-    std::vector<Call<void>> puts;
-    for (auto writer = host.writers.begin(); User & user : host.users)
-      puts.push_back(user.StartPut(*writer++, 1, User::EmptyStep(32)));
-    for (const Call<void>& put : puts) test::Must(host.users.front().Wait(put));
-    EXPECT_LT(host.world.Now() - began, 50ms) << seed;
+    EXPECT_LT(host.SlowestPut(), 50ms) << seed;
+  }
+}
+
+TEST(HostVoice, RanksHaveLeftGatewaysThatOnlyTheirHostCannotReach) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    IdleHost host(seed, 64);
+    host.CutOff(3);
+    ASSERT_FALSE(host.AnyLostWithin(5s)) << seed;
+    EXPECT_LT(host.SlowestPut(), 50ms) << seed;
   }
 }
 
