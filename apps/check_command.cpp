@@ -1,6 +1,7 @@
 // check.
 
 #include <set>
+#include <thread>
 
 #include <nlohmann/json.hpp>
 
@@ -9,6 +10,7 @@
 #include "check_limits.h"
 #include "client/run_variables.h"
 #include "connection.h"
+#include "launch/interrupt.h"
 #include "launch/task_number.h"
 #include "table.h"
 #include "wire/cluster_file.h"
@@ -38,6 +40,53 @@ Status CheckHealth(const ClusterStatus& cluster) {
     return Fail(Code::kUnavailable, "not all nodes answer: see `sluice status`, or `sluice wait`");
   }
   return {};
+}
+
+// A busy node may miss one survey.
+Result<ClusterStatus> AwaitHealth(const Client& client, Timeout patience) {
+  const Instant deadline = std::chrono::steady_clock::now() + std::min<Timeout>(patience, 10s);
+  for (;; std::this_thread::sleep_for(200ms)) {
+    Result<ClusterStatus> cluster = client.GetStatus(patience);
+    const Status healthy = cluster.and_then(CheckHealth);
+    if (healthy) return cluster;
+    if (!cluster || !launch::KeepWaiting(deadline, {})) return Fail(healthy.error());
+  }
+}
+
+bool HasSteps(const ClusterStatus& cluster, const std::string& stream) {
+  return std::ranges::count(cluster.buffers, stream, &BufferStatus::stream) > 0;
+}
+
+// A check fills the links and much of the memory, so it and any other work would spoil each other.
+Status CheckUnused(const ClusterStatus& cluster, const CheckPlace& place) {
+  for (const StreamStatus& stream : cluster.streams) {
+    const std::string& name = stream.name;
+    const bool has_steps = HasSteps(cluster, name);
+    if (name == place.meeting()) {
+      // No step of this launch can have been freed without this task.
+      if (stream.freed_steps == 0 && stream.attempt == 0) continue;
+      return Fail(Code::kConflict,
+                  "a check named {} has already run or stopped: let `sluice run` draw a new name",
+                  Quoted(place.run));
+    }
+    if (name == place.traffic()) continue;
+    if (CheckPlace::IsOfACheck(name)) {
+      if (!has_steps) continue;
+      return Fail(Code::kConflict,
+                  "another check has steps here. If it was killed, `sluice rewind {} 0` discards "
+                  "them",
+                  ShellWord(name));
+    }
+    if (stream.closed && !has_steps) continue;
+    return Fail(Code::kConflict,
+                "stream {} {}, and a check would hold it up: start a few nodes for the check alone",
+                Quoted(name), has_steps ? "has steps here" : "is still open");
+  }
+  return {};
+}
+
+std::string Roughly(double seconds) {
+  return seconds < 100 ? fmt::format("{:.3g}", seconds) : fmt::format("{:.0f}", seconds);
 }
 
 std::vector<std::string> SlowHosts(std::span<const HostLimits> hosts, const Timing& together) {
@@ -87,6 +136,9 @@ class SiteCheck {
     if (!client) return Fail(client.error());
     Status checked = CheckWith(*client, options);
     if (may_have_steps_) Discard();
+    if (!checked && checked.error().code == Code::kRewound) {
+      return Fail(Code::kSystem, "another task of this check has stopped: see its message");
+    }
     if (checked || checked.error().code != Code::kIncomplete) return checked;
     return Fail(Code::kSystem,
                 "not all {} hosts took part. Start one task on each, and give --wait if they start "
@@ -114,8 +166,9 @@ class SiteCheck {
   }
 
   Status CheckWith(const Client& client, const ClientOptions& options) {
-    const Result<ClusterStatus> cluster = client.GetStatus(place_.patience);
-    if (Status healthy = cluster.and_then(CheckHealth); !healthy) return healthy;
+    const Result<ClusterStatus> cluster = AwaitHealth(client, place_.patience);
+    if (!cluster) return Fail(cluster.error());
+    if (Status unused = CheckUnused(*cluster, place_); !unused) return unused;
     may_have_steps_ = true;
     Result<Company> company = Company::Join(client, place_);
     if (!company) return Fail(company.error());
@@ -129,8 +182,11 @@ class SiteCheck {
         *company, options, std::min(ranks_per_host_, kMostClientsPerHost), std::ranges::min(*room));
     if (!traffic) return Fail(traffic.error());
     may_have_steps_ = false;
-    return company->Leave().and_then(
-        [&] { return place_.host == 0 ? Conclude(*cluster, *hosts, *traffic) : Status(); });
+    if (Status left = company->Leave(); !left || place_.host != 0) return left;
+    // The figures would count a node that was lost meanwhile.
+    return AwaitHealth(client, place_.patience).and_then([&](const ClusterStatus&) {
+      return Conclude(*cluster, *hosts, *traffic);
+    });
   }
 
   Status Conclude(const ClusterStatus& cluster, std::span<const HostLimits> hosts,
@@ -193,8 +249,8 @@ class SiteCheck {
       if (nodes == needed) notes.emplace_back("the fewest that keep up");
       if (nodes == ample) notes.emplace_back("the fewest for 5%");
       rows.push_back({std::to_string(nodes), fmt::format("{:.1f}", forecast.StepsInMemory(nodes)),
-                      best < 0.95 * stall ? fmt::format("{:.3g} to {:.3g} s", best, stall)
-                                          : fmt::format("{:.3g} s", stall),
+                      best < 0.95 * stall ? fmt::format("{} to {} s", Roughly(best), Roughly(stall))
+                                          : Roughly(stall) + " s",
                       fmt::format("{:.0f}%", 100 * stall / model_.period_seconds),
                       fmt::format("{}", fmt::join(notes, ", "))});
       report_["forecasts"].push_back({{"nodes", nodes},
@@ -220,7 +276,14 @@ class SiteCheck {
     constexpr Timeout kLimit = 5s;
     const auto client = Client::Connect({connection_.cluster_file(), kLimit});
     for (const std::string& stream : {place_.traffic(), place_.meeting()}) {
-      if (client && client->Rewind(stream, 0, kLimit)) continue;
+      if (client && client->Rewind(stream, 0, kLimit)) {
+        std::ignore = client->CloseStream(stream, kLimit);  // Or room would be kept for it.
+        continue;
+      }
+      // Another task may have come first.
+      const auto cluster =
+          client.and_then([&](const Client& own) { return own.GetStatus(kLimit); });
+      if (cluster && cluster->has_quorum && !HasSteps(*cluster, stream)) continue;
       Say(fmt::format("steps may be left; `sluice rewind {} 0` discards them", ShellWord(stream)));
     }
   }

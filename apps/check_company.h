@@ -21,6 +21,10 @@ struct CheckPlace {
 
   [[nodiscard]] std::string meeting() const { return "check/" + run + "/meeting"; }
   [[nodiscard]] std::string traffic() const { return "check/" + run + "/traffic"; }
+  [[nodiscard]] static bool IsOfACheck(std::string_view stream) {
+    return stream.starts_with("check/") &&
+           (stream.ends_with("/meeting") || stream.ends_with("/traffic"));
+  }
   // A step of plain bytes, for as many readers as writers.
   [[nodiscard]] Declaration StepOf(std::uint64_t bytes, std::uint32_t ranks) const;
 };

@@ -30,6 +30,18 @@ Fields that pack stall for less than is foretold, here by up to 27%. The check c
 
 A wrong guess: I took the stripes' width from the status, which gives that of the present cluster. Four nodes then asked for a third more nodes than a model needs. It now reads the cluster's policy.
 
+## What using it showed
+
+| Trial | What happened | Now |
+|---|---|---|
+| Beside a running model | It ran, and took the links and up to half of the free memory | It refuses while another stream is open or has steps |
+| A node is killed meanwhile | It gave figures for all nodes, and found no trouble | It looks at the nodes again at the end |
+| A second check under one name | It advised a rewind, after which the third failed too | It asks for a new name, and changes nothing |
+| Ctrl-C on several hosts | The tasks' rewinds raced, and the losers warned of steps that were gone. The streams stayed open | It warns only of steps that are there, and closes the streams |
+| `srun` is cancelled | Slurm kills the tasks outright, so a step may stay | Still so. The next check names the stream to rewind |
+
+It ran on six hosts of the private Slurm, where a wrong `--hosts` was named by each task that was too many.
+
 ## Arm
 
 The tests of packing and checksums pass on aarch64 under qemu, with x86's golden bytes, and nothing had to change. `packing.on_arm` runs them. Speed there is not measured, and the rest of Sluice has not been built for it.

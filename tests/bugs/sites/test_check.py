@@ -1,10 +1,13 @@
 """`sluice check`. How well it foretells a stall is shown by measure_check.py."""
 
 import json
+import os
+import signal
+import subprocess
 
 from checking import launch
 
-from lab import MIB, SLUICE, Lab, Network, run
+from lab import MIB, SLUICE, Lab, Network, Status, expect, open_bug, run
 
 FEW = ["--ranks-per-host", 2]
 
@@ -53,6 +56,58 @@ def test_a_check_that_lacks_a_host_names_it_and_leaves_no_step(lab: Lab) -> None
     assert "not all 2 hosts took part" in alone.err
     assert "rank 1 did not" in alone.err
     cluster.await_status(lambda now: not now["buffers"])
+
+
+def test_a_check_refuses_a_cluster_that_is_in_use(lab: Lab) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.put(0, b"kept")
+    cluster.await_status(lambda now: now["buffers"])
+    assert "stream 's' " in cluster.sluice("check", *FEW).err
+    cluster.release(0).must()
+    cluster.await_status(lambda now: not now["buffers"])
+    assert "a check would hold it up" in cluster.sluice("check", *FEW).err
+    assert [stream["name"] for stream in cluster.status()["streams"]] == ["s"]
+
+
+def test_a_check_gives_no_figures_if_a_node_is_lost_meanwhile(lab: Lab) -> None:
+    cluster = lab.nodes(5)
+    cluster.start_all()
+
+    def start(task: int) -> "subprocess.Popen[bytes]":
+        words = ["check", *FEW, "--hosts", 2, "--host-index", task, "--wait", 120, "--json"]
+        named = {**os.environ, "SLUICE_RUN": "once"}
+        process = lab.spawn(SLUICE, *words, env=named, stdout=subprocess.PIPE)
+        cluster.await_status(lambda now: has_put(now, task))
+        return process
+
+    def has_put(now: Status, task: int) -> bool:
+        if task == 0:
+            return [step["missing_count"] for step in now["buffers"]] == [1]
+        return any(step["step"] == 1 for step in now["buffers"])
+
+    first = start(0)
+    first.send_signal(signal.SIGSTOP)
+    second = start(1)
+    cluster.kill(4)
+    first.send_signal(signal.SIGCONT)
+    assert (first.communicate()[0], first.returncode, second.wait()) == (b"", 75, 0)
+
+    cluster.start_all()
+    again = cluster.sluice("check", "--hosts", 2, env={"SLUICE_RUN": "once"})
+    assert "let `sluice run` draw a new name" in again.err
+
+
+@open_bug("killed_check_keeps_its_steps")
+def test_killed_check_keeps_its_steps(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    named = {**os.environ, "SLUICE_RUN": "killed"}
+    task = lab.spawn(SLUICE, "check", "--hosts", 2, "--wait", 120, env=named)
+    cluster.await_status(lambda now: now["buffers"])
+    task.send_signal(signal.SIGKILL if trigger else signal.SIGTERM)
+    task.wait()
+    expect(cluster.reaches(lambda now: not now["buffers"], 5), "its step is still there")
 
 
 def test_a_check_says_how_it_is_launched(lab: Lab) -> None:
