@@ -76,9 +76,12 @@ Result<std::unique_ptr<LayerSession>> LayerSession::ToRead(const std::string& cl
 
 Status LayerSession::HandOver(const Client& client, const std::string& stream, Step step,
                               std::vector<std::string>& command,
-                              std::map<std::string, std::string>& variables) const {
+                              std::map<std::string, std::string>& variables) {
+  // What an earlier command has left running must not find this step at its own path.
+  std::error_code ignored;
+  fs::remove_all(folder_.path() / std::to_string(handed_over_), ignored);
   const Result<std::string> file = Show(
-      {stream, "", step, step}, [&] { return client; }, 0);
+      {stream, "", step, step}, [&] { return client; }, ++handed_over_);
   if (!file) return Fail(Code::kSystem, "it cannot be shown as a file: {}", file.error().message);
   for (std::string& word : command) {
     boost::replace_all(word, "{step}", std::to_string(step));

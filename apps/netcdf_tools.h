@@ -24,13 +24,13 @@ class LayerSession {
   [[nodiscard]] const netcdf::LaunchFolder& folder() const { return folder_; }
   // What a program needs in its environment.
   [[nodiscard]] std::map<std::string, std::string> Variables() const;
-  // Gives the path of a file that stands for those rows. It replaces the last of that `number`.
+  // Gives the path of a file that stands for those rows. Each needs a `number` of its own.
   [[nodiscard]] Result<std::string> Show(const dataset::Sources& sources,
                                          const netcdf::Connect& connect, std::size_t number) const;
-  // Gives a worker's command that one step as a file.
+  // Gives a worker's command that one step as a file, and removes the last such file.
   [[nodiscard]] Status HandOver(const Client& client, const std::string& stream, Step step,
                                 std::vector<std::string>& command,
-                                std::map<std::string, std::string>& variables) const;
+                                std::map<std::string, std::string>& variables);
 
  private:
   LayerSession(std::filesystem::path folder, std::string preloads, Timeout patience)
@@ -39,6 +39,7 @@ class LayerSession {
   netcdf::LaunchFolder folder_;
   std::string preloads_;
   Timeout patience_;
+  std::size_t handed_over_ = 0;
 };
 
 // The hidden command through which such programs, and xarray, learn what an old archive shows.

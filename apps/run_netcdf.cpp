@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "connection.h"
+#include "dataset/cluster_name.h"
 #include "launch/process.h"
 #include "netcdf_tools.h"
 #include "run_process.h"
@@ -329,17 +330,22 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
 }
 
 int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& command) const {
-  const Result<netcdf::Settings> settings = SettingsFor(run);
+  Result<netcdf::Settings> settings = SettingsFor(run);
   if (!settings) RequireUsage(Fail(settings.error()));
-  const auto session = LayerSession::Begin(*settings);
-  if (!session) return Report(Fail(session.error()));
   if (settings->rules.empty()) {
+    const auto session = LayerSession::Begin(*settings);
+    if (!session) return Report(Fail(session.error()));
     Result<Child> reader = StartWithLayer(**session, *settings, command, std::nullopt);
     return reader ? AwaitCommand(*reader, [] {}) : Report(Fail(reader.error()));
   }
   const Result<Client> client =
       Client::Connect({settings->cluster_file, std::min(patience_, kDefaultTimeout)});
   if (!client) return Report(Fail(client.error()));
+  const Result<std::string> cluster = dataset::AskClusterName(*client, patience_);
+  if (!cluster) return Report(Fail(cluster.error()));
+  settings->cluster = *cluster;
+  const auto session = LayerSession::Begin(*settings);
+  if (!session) return Report(Fail(session.error()));
   const fs::path archives = settings->archives;
   if (std::error_code error;
       !archives.empty() && !fs::create_directories(archives, error) && error) {

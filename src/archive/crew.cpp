@@ -5,10 +5,9 @@
 #include <future>
 
 #include "archive/chunks.h"
-#include "base/era.h"
+#include "dataset/cluster_name.h"
 #include "launch/readiness.h"
 #include "protocol/declaration.h"
-#include "wire/cluster_file.h"
 
 namespace sluice::archive {
 
@@ -21,14 +20,11 @@ Result<ClusterStatus> GetQuorateStatus(const Client& client, Timeout patience) {
 Result<Connected> Connect(const Options& options) {
   const Result<Client> client = Client::Connect(options.client);
   if (!client) return Fail(client.error());
-  const auto file = wire::ReadClusterFile(options.client.cluster_file);
-  if (!file) return Fail(file.error());
-  Connected connected{*client, file->credentials.cluster_id};
-  const auto add_founding = [&](const ClusterStatus& status) {
-    if (status.founding == kUnnamedFounding) return;  // As earlier releases named it.
-    connected.cluster += fmt::format("-{:016x}", status.founding);
+  Connected connected{*client, ""};
+  const auto note_name = [&](const ClusterStatus& status) {
+    connected.cluster = dataset::ClusterName(*client, status);
   };
-  const auto look = [&] { return GetQuorateStatus(*client, options.patience).map(add_founding); };
+  const auto look = [&] { return GetQuorateStatus(*client, options.patience).map(note_name); };
   return launch::Retry(options.patience, look).map([&] { return std::move(connected); });
 }
 

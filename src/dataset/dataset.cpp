@@ -85,6 +85,13 @@ class Dataset::Parts {
     return step->Get(pieces, outline.timeout).has_value();
   }
 
+  [[nodiscard]] bool StillHas(std::uint64_t row) const {
+    const auto [step, fingerprint] = outline.rows[row];
+    if (row >= outline.archived) return live.value().Has(step, fingerprint).value_or(false);
+    const Result<Archive> archive = ArchiveNow();
+    return archive && PlaceIn(**archive, row);
+  }
+
   [[nodiscard]] Result<Archive> ArchiveNow() const {
     const std::scoped_lock lock(mutex_);
     if (archive_ && archive_->IsCurrent()) return archive_;
@@ -310,6 +317,8 @@ Status Dataset::Read(const Target& piece) const {
   if (read || !IsGone(read.error()) || origin.oldest_row == origin.row) return read;
   return parts_->Read(number, origin.oldest_row, spelt);
 }
+
+bool Dataset::StillHas(std::uint64_t row) const { return parts_->StillHas(row); }
 
 Status Dataset::ReadAll(std::span<const Target> pieces) const {
   std::vector<std::size_t> numbers;

@@ -58,6 +58,9 @@ class Dataset {
   // The same for each. Those of one live row need only one request.
   [[nodiscard]] Status ReadAll(std::span<const Target> pieces) const;
 
+  // For one who has kept values of that row. If this is false, read them again to learn why.
+  [[nodiscard]] bool StillHas(std::uint64_t row) const;
+
   class Parts;
 
  private:

@@ -32,9 +32,9 @@ Result<OpenStep> LiveRows::Open(Step step, std::uint64_t fingerprint) const {
   Result<OpenStep> opened = open(std::min(kMoment, timeout_));
   bool is_there = opened && opened->fingerprint() == fingerprint;
   if (!opened && opened.error().code != Code::kCancelled) {
-    const auto image = client::ArchiveCalls(client_).Read({stream_, step}, timeout_);
-    if (!image) return Fail(image.error());
-    is_there = !image->steps.empty() && image->steps.front().fingerprint == fingerprint;
+    const Result<bool> has = Has(step, fingerprint);
+    if (!has) return Fail(has.error());
+    is_there = *has;
     if (is_there) opened = open(timeout_);
     if (opened) is_there = opened->fingerprint() == fingerprint;
   }
@@ -46,6 +46,14 @@ Result<OpenStep> LiveRows::Open(Step step, std::uint64_t fingerprint) const {
   lock.lock();
   opened_.emplace(step, *opened);
   return opened;
+}
+
+Result<bool> LiveRows::Has(Step step, std::uint64_t fingerprint) const {
+  return client::ArchiveCalls(client_)
+      .Read({stream_, step}, timeout_)
+      .map([&](const wire::StreamImage& image) {
+        return !image.steps.empty() && image.steps.front().fingerprint == fingerprint;
+      });
 }
 
 Status LiveRows::Get(const OpenStep& step, const Target& piece, const ArraySpec& array,

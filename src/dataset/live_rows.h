@@ -16,6 +16,7 @@ class LiveRows {
 
   // That very step. kAlreadyFreed if the cluster no longer has it.
   [[nodiscard]] Result<OpenStep> Open(Step step, std::uint64_t fingerprint) const;
+  [[nodiscard]] Result<bool> Has(Step step, std::uint64_t fingerprint) const;
   // What nobody put becomes `mark`. With none, holes are as in a get.
   [[nodiscard]] Status Get(const OpenStep& step, const Target& piece, const ArraySpec& array,
                            ByteView mark) const;

@@ -1,5 +1,6 @@
 """Programs that know only netCDF read streams and archives."""
 
+import contextlib
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from harness import run
 from launching import PYTHONS, launch, model, series, stream_of
 
 import sluice
-from support import wait_until
+from support import running_cluster, wait_until
 
 pytest_plugins = ["launch_fixtures"]
 
@@ -193,3 +194,77 @@ def test_rows_that_are_fetched_ahead(client: sluice.Client) -> None:
     assert "step 5" in said
     assert "rewound" in said
     client.rewind(stream_of("sea"), 0)
+
+
+@pytest.mark.parametrize("name", ["his.nc", "sluice:his.nc"])
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("file['time'][0]", "file['time'][1]"),  # A stub's notes have these.
+        ("[file['u'][1, x] for x in range(3)]", "file['u'][1, 3]"),
+        ("file['u'][0], file['v'][0], file['u'][1]", "file['v'][1]"),
+    ],
+    ids=["noted", "ahead", "row"],
+)
+@pytest.mark.usefixtures("client")
+def test_what_is_at_hand_is_not_given_after_a_rewind(name: str, before: str, after: str) -> None:
+    launch(model("leg([1, 2, 3])"))
+    program = f"""
+    import time
+    file = netCDF4.Dataset({name!r})
+    {before}
+    assert os.system("sluice rewind {stream_of()} 1") == 0
+    time.sleep(0.02)  # What was fetched is trusted for 10 ms.
+    try:
+        {after}
+    finally:
+        print("kept", file["time"][0], file["u"][0, 0], file=sys.stderr)
+    """
+    said = refused(*model(program))
+    assert "rewound" in said
+    assert "kept 1.0 1.0" in said
+
+
+@pytest.mark.usefixtures("client")
+def test_a_step_that_the_readers_own_launch_replaces_is_an_error() -> None:
+    append = model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 7)")
+    program = f"""
+    import subprocess
+    subprocess.run({model("leg([1, 2])")!r}, check=True)
+    file = netCDF4.Dataset("his.nc")
+    subprocess.run(["sluice", "rewind", {stream_of()!r}, "1"], check=True)
+    subprocess.run({append!r}, check=True)
+    file["u"][1]
+    """
+    assert "rewound" in launch(model(program), exits=1)
+
+
+def test_a_stub_does_not_show_a_namesake_in_another_cluster(
+    client: sluice.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rules = "stream = history"
+    launch(model("leg([1, 2])"), rules=rules, readers=ARCHIVE)
+    launch(model("leg([3, 4], 'his2.nc')"), rules="stream = other")
+    launch(model("leg([5, 6], 'his3.nc')"), rules="stream = moved")
+    run("sluice", "export", "--to", "saved", "moved")
+    assert client.observer("other").steps() == [0, 1]
+    with running_cluster(tmp_path / "next") as cluster:
+        monkeypatch.setenv("SLUICE_CLUSTER", str(cluster))
+        run("sluice", "import", "--from", "saved")
+        Path("again").mkdir()
+        with contextlib.chdir("again"):
+            launch(model("leg([7, 8])"), rules=rules)
+            launch(model("leg([7, 8], 'his2.nc')"), rules="stream = other")
+        run("sluice", "rewind", "history", "1")
+        for name, wanted in ("his.nc", [1, 2]), ("his3.nc", [5, 6]):
+            run(*READ, "nccopy", name, "copy.nc")
+            assert values_of("copy.nc", "u") == [[each] * 40 for each in wanted]
+        assert "another cluster" in refused("ncdump", "his2.nc")
+
+
+@pytest.mark.usefixtures("client")
+def test_a_workers_file_does_not_come_to_show_a_later_step() -> None:
+    run("sluice", "subscribe", stream_of(), "late")
+    launch(model("leg([1, 2])"), readers=[])
+    script = 'test {step} = 0 || ! ncdump "$(cat first)" && echo {file} >first'
+    run("sluice", "work", stream_of(), "late", "--netcdf", "--", "sh", "-c", script)

@@ -313,3 +313,61 @@ def test_a_kept_file_that_was_replaced_is_not_the_streams(
         run("mv", "copy.nc", "his.nc")
         launch(restart, "--keep-files")
         assert series(client) == [1, 9]
+
+
+# It writes one record and a half, and ends as its first argument says, with the code in its second.
+HALF = """
+#include <netcdf.h>
+#include <csignal>
+#include <cstdlib>
+#include <string>
+int file, dims[2], u, code;
+struct Closer { ~Closer() { nc_close(file); } };
+int main(int, char** words) try {
+  const std::string how = words[1];
+  code = atoi(words[2]);
+  nc_create("his.nc", 0, &file);
+  nc_def_dim(file, "time", NC_UNLIMITED, &dims[0]);
+  nc_def_dim(file, "x", 2, &dims[1]);
+  nc_def_var(file, "u", NC_INT, 2, dims, &u);
+  nc_enddef(file);
+  for (int i = 0; i < 3; ++i) {
+    const size_t at[] = {size_t(i / 2), size_t(i % 2)};
+    nc_put_var1_int(file, u, at, &i);
+  }
+  if (how == "itself") nc_close(file);
+  if (how == "atexit") atexit([] { nc_close(file); });
+  if (how == "exception") { Closer closer; throw 0; }
+  if (how == "signal") { signal(SIGTERM, [](int) { nc_close(file); exit(code); }); raise(SIGTERM); }
+  return code;
+} catch (int) {
+  return code;
+}
+"""
+
+
+@pytest.mark.parametrize("how", ["atexit", "exception", "signal", "itself"])
+def test_a_compiled_program_that_closes_half_a_record(client: sluice.Client, how: str) -> None:
+    Path("half.cpp").write_text(HALF)
+    run("c++", "-O2", "half.cpp", "-o", "half", "-lnetcdf")
+    program = Path("half").resolve()
+    launch([program, how, 1], exits=1)
+    # A close in the program's own course completes the record, and has promised that it is saved.
+    assert series(client, "u") == ([0, 2] if how == "itself" else [0])
+    client.rewind(stream_of(), 0)
+    launch([program, how, 0])
+    assert series(client, "u") == [0, 2]
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_file_that_is_written_because_of_a_failure(client: sluice.Client, is_whole: bool) -> None:
+    program = f"""
+    try:
+        1 / 0
+    finally:
+        with netCDF4.Dataset("his.nc", "w") as file:
+            file.createDimension("x", 2)
+            file.createVariable("u", "f4", "x")[: {1 + is_whole}] = 7
+    """
+    launch(model(program), exits=1)
+    assert series(client, "u") == [7] * is_whole

@@ -77,12 +77,13 @@ int Enter(const sluice_netcdf_call& call) {
       (call.mode & NC_PERSIST) == 0) {
     return kSluiceNetcdfNotOurs;
   }
-  const bool may_be_failing = PythonMayBeFailing();
+  const bool may_be_failing = ThreadMayBeFailing();
   const std::scoped_lock lock(Turn());
   const Result<Process*> process = Process::This();
   if (!process) return Failed(call.path, process.error());
   if (*process == nullptr) return kSluiceNetcdfNotOurs;
-  if (!(*process)->MayBeFailing(may_be_failing)) (*process)->GoOn();
+  const bool is_in_failure = (*process)->MayBeFailing(may_be_failing);
+  if (!is_in_failure) (*process)->GoOn();
 
   const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange
@@ -92,6 +93,7 @@ int Enter(const sluice_netcdf_call& call) {
   Result<std::optional<Place>> place = Place::Of(**process, AbsolutePathOf(call.path), access);
   if (!place) return Failed(call.path, place.error());
   if (!*place) return kSluiceNetcdfNotOurs;
+  if (is_in_failure) (*place)->NoteOpenedInFailure();
   const int status = Divert(call, std::move(**place));
   if (diverting_process.exchange(::getpid()) == 0) ::on_exit(AtExit, nullptr);
   return status;

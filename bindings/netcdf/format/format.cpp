@@ -272,7 +272,7 @@ int Sync(int id) {
 }
 
 int Close(int id, void* /*memory*/) {
-  const bool may_be_failing = PythonMayBeFailing();
+  const bool may_be_failing = ThreadMayBeFailing();
   return With(id, [&](Diverted& open) {
     int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
     if (status == NC_NOERR || status == NC_ENOTINDEFINE)

@@ -268,7 +268,7 @@ void SetIndependent(Diverted& open) {
 }
 
 int Close(void* file) {
-  const bool may_be_failing = PythonMayBeFailing();
+  const bool may_be_failing = ThreadMayBeFailing();
   return With(file, [&](Diverted& open) {
     const Driver& real = open.real.driver();
     int status = open.is_defining ? real.enddef(file) : NC_NOERR;

@@ -6,15 +6,15 @@ namespace sluice::netcdf {
 namespace {
 
 // Fails unless its rows are the very records that the notes tell of.
-Status CheckArchive(const Outlet& outlet, const std::string& folder) {
+Status CheckArchive(const Outlet& outlet, const std::string& folder, bool is_joined) {
   if (folder.empty()) return Fail(Code::kAlreadyFreed, "its launch had no --archive");
   return dataset::ArchivedRows::Load(folder).and_then([&](const dataset::ArchivedRows& archive) {
     const Note& last = outlet.notes().all().back();
     // A join makes sure that the archive has followed its own cluster's rewinds.
-    const bool has_followed =
-        archive.shown.stream == outlet.stream() && archive.cluster.starts_with(last.cluster) &&
-        (archive.attempt == core::AttemptOf(last.epoch) ||
-         (outlet.client() != nullptr && outlet.client()->cluster_id() == last.cluster));
+    const bool has_followed = archive.shown.stream == outlet.stream() &&
+                              archive.cluster == last.cluster &&
+                              (archive.attempt == core::AttemptOf(last.epoch) ||
+                               (is_joined && outlet.cluster() == last.cluster));
     if (archive.shown.takes_all && has_followed) return Status();
     return Status(Fail(Code::kAlreadyFreed, "the archive {} {}. Open that folder instead",
                        Quoted(folder),
@@ -26,14 +26,20 @@ Status CheckArchive(const Outlet& outlet, const std::string& folder) {
 }  // namespace
 
 Result<Departed> Departed::Of(const Outlet& outlet, dataset::Sources sources) {
-  const std::optional<Client> client =
-      outlet.client() != nullptr ? std::optional(*outlet.client()) : std::nullopt;
+  const Result<Outlet::Standing> before = outlet.StandingNow();
+  if (!before) return Fail(before.error());
+  std::optional<Client> client;
+  if (outlet.client() != nullptr && !before->has_namesake) client = *outlet.client();
   const auto open = [&] { return dataset::Dataset::Open(sources, client, outlet.patience()); };
   if (!client) sources.stream.clear();
-  Result<dataset::Dataset> opened = CheckArchive(outlet, sources.archive).and_then(open);
+  Result<dataset::Dataset> opened =
+      CheckArchive(outlet, sources.archive, client.has_value()).and_then(open);
   const std::string why_gone = opened ? "its archive lacks it" : opened.error().message;
   if (!opened && !client) {
-    return Fail(Code::kAlreadyFreed, "$SLUICE_CLUSTER names no cluster, and {}", why_gone);
+    return Fail(Code::kAlreadyFreed, "{}, and {}",
+                before->has_namesake ? "its records went to another cluster"
+                                     : "$SLUICE_CLUSTER names no cluster",
+                why_gone);
   }
   sources.archive.clear();
   if (!opened) opened = open();
@@ -50,9 +56,13 @@ Result<Departed> Departed::Of(const Outlet& outlet, dataset::Sources sources) {
     return Fail(read.error());
   }
   // Since the file was opened, a restart may have put other steps under these numbers.
-  return outlet.NotesNow().map([&](const Notes& now) {
+  const Result<Outlet::Standing> after = outlet.StandingNow();
+  if (!after) return Fail(after.error());
+  if (client && after->has_namesake)
+    return Fail(Code::kConflict, "another run has begun to write {}", Quoted(outlet.stream()));
+  return outlet.NotesOnDisk().map([&](const Notes& now) {
     Departed departed(std::move(*opened), outlet.stream(), why_gone);
-    for (std::size_t row = 0; row < steps.size(); ++row) {
+    for (std::size_t row = 0; row < steps.size() && steps[row] < after->end; ++row) {
       const Note* const was = outlet.notes().Find(steps[row]);
       const Note* const is = now.Find(steps[row]);
       if (was != nullptr && is != nullptr && was->file == is->file && was->launch == is->launch)

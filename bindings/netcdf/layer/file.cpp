@@ -298,7 +298,7 @@ Status File::Advance(Occasion occasion) {
     if (!IsComplete(oldest != open_.end() ? &oldest->second : nullptr, occasion)) break;
     Record record = oldest != open_.end() ? std::move(oldest->second) : Record(fixed_.size());
     open_.erase(next_);
-    is_in_doubt |= may_be_failing_ && (!IsWhole(record) || MayGrow());
+    is_in_doubt |= (may_be_failing_ && !IsWhole(record)) || (may_lack_variables_ && MayGrow());
     if (const Status sent = Agreed(Send(record, is_in_doubt)); !sent) return Break(sent.error());
     spare_ = std::exchange(flying_, std::move(record));
     for (Values& values : spare_) values.Clear();
@@ -445,7 +445,7 @@ Status File::Save(Occasion occasion) {
   const bool has_values = shares_ ? was_written_ && occasion == Occasion::kClose
                                   : std::ranges::any_of(fixed_, &Values::touched);
   if (IsOneStep() && !first_step_ && has_values && IsComplete(&fixed_, occasion)) {
-    saved = Agreed(Send(fixed_, may_be_failing_));
+    saved = Agreed(Send(fixed_, may_lack_variables_ || (may_be_failing_ && !IsWhole(fixed_))));
   }
   saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
               .and_then([&] { return Agreed(KeepFixed()); })
@@ -463,9 +463,10 @@ Status File::Sync() {
   return {};
 }
 
-Status File::Close(bool python_may_be_failing) {
-  may_be_failing_ = place_.process().MayBeFailing(python_may_be_failing);
+Status File::Close(bool thread_may_be_failing) {
+  may_be_failing_ = place_.process().MayBeFailing(thread_may_be_failing);
   if (shares_) may_be_failing_ = shares_->team().FirstThat(may_be_failing_).has_value();
+  may_lack_variables_ = may_be_failing_ && (shares_ || !place_.was_opened_in_failure());
   return Save(Occasion::kClose).map([&] {
     TellWhatIsUnsent();
     place_.Tell(kOpen, Weight::kNone);

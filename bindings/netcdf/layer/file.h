@@ -46,7 +46,7 @@ class File {
   // Every complete record is saved when these succeed.
   [[nodiscard]] Status Sync();
   // If the program may be failing, what only the close completes waits until it has survived.
-  [[nodiscard]] Status Close(bool python_may_be_failing);
+  [[nodiscard]] Status Close(bool thread_may_be_failing);
   // For a file that is not closed. It does not use the skeleton.
   void Abandon();
 
@@ -125,6 +125,7 @@ class File {
   Record spare_;
   bool has_warned_ = false;
   bool may_be_failing_ = false;
+  bool may_lack_variables_ = false;   // A failure may have kept the program from defining them.
   std::optional<Departed> departed_;  // Once it is needed.
   Status health_;
 };

@@ -10,6 +10,10 @@ Result<bool> File::ReadSent(std::size_t id, Slab slab, Memory<std::byte> to) {
     if (!IsOneStep() || place_.stub().stream.empty()) return fixed_[id].Read(variable, slab, to);
     return ReadDeparted(variable, 0, 1, 1, slab, to);
   }
+  if (const Note* const last = NoteOf(slab.start[0] + (slab.count[0] - 1) * slab.Stride(0))) {
+    if (const Status stands = outlet_->CheckStands(last->step); !stands)
+      return Fail(stands.error());
+  }
   // The notes serve for small variables, and for the records from before a variable was defined.
   const Slab inner = slab.WithoutFirstAxis();
   bool all_fit = true;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/streams/portable.h"
+#include "dataset/records.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -45,12 +46,30 @@ const Note* Notes::LastOf(const std::string& file) const {
   return found != notes_.rend() ? &*found : nullptr;
 }
 
-Status Notes::Reconcile(const wire::StreamImage& image) {
+Result<bool> Notes::HaveNamesake(std::string_view cluster, const wire::StreamImage& image) const {
+  if (notes_.empty() || notes_.back().cluster == cluster || image.record.empty()) return false;
+  const Note& last = notes_.back();
+  const auto has_them = [&](const core::Ancestor& exported) {
+    return exported.cluster == dataset::ChecksumOfText(last.cluster) &&
+           exported.attempt >= core::AttemptOf(last.epoch);
+  };
+  return core::OpenRecord(image.record).map([&](const core::Stream& stream) {
+    if (!stream.ancestors.empty()) return std::ranges::none_of(stream.ancestors, has_them);
+    return image.written_from || !image.steps.empty();
+  });
+}
+
+Status Notes::DropRewound(const wire::StreamImage& image) {
   if (notes_.empty()) return {};
   const Result<core::Stream> stream =
       image.record.empty() ? core::Stream() : core::OpenRecord(image.record);
   if (!stream) return Fail(stream.error());
   DropFrom(LowestRewound(stream->epochs, image, notes_.back().epoch));
+  return {};
+}
+
+Status Notes::Reconcile(const wire::StreamImage& image) {
+  if (Status dropped = DropRewound(image); !dropped || notes_.empty()) return dropped;
   // A tile's own put may be saved while another tile's is missing.
   for (const wire::StepImage& live : image.steps | std::views::reverse) {
     if (!live.complete && live.step + 1 == End()) notes_.pop_back();

@@ -21,7 +21,7 @@ struct Note {
   Digest path{};
   std::string launch{};
   std::uint32_t tiles = 1;
-  std::string cluster{};
+  std::string cluster{};  // As dataset::ClusterName.
   core::Epoch epoch = 0;
   bool is_saved = false;     // So is any that another follows.
   bool is_in_doubt = false;  // Its put had no seal.
@@ -44,8 +44,13 @@ class Notes {
   [[nodiscard]] const Note* Find(Step step) const;
   [[nodiscard]] const Note* LastOf(const std::string& file) const;
 
-  // These two change nothing on disk. This drops what was rewound, or never arrived.
+  // Whether what that cluster has under their stream's name comes from another run.
+  [[nodiscard]] Result<bool> HaveNamesake(std::string_view cluster,
+                                          const wire::StreamImage& image) const;
+
+  // These three change nothing on disk. This drops what was rewound, or never arrived.
   [[nodiscard]] Status Reconcile(const wire::StreamImage& image);
+  [[nodiscard]] Status DropRewound(const wire::StreamImage& image);
   void DropFrom(Step step);
 
   // From now on nothing is written, since another rank does that.

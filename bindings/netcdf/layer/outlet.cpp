@@ -39,22 +39,61 @@ Outlet::Outlet(Process& process, const Client* client, std::string stream, fs::p
       patience_(process.settings().patience) {}
 
 Result<std::unique_ptr<Outlet>> Outlet::Of(Process& process, std::string stream,
-                                           fs::path notes_folder, Rank tile, std::uint32_t tiles) {
+                                           fs::path notes_folder, Rank tile, std::uint32_t tiles,
+                                           bool only_reads) {
   const Result<const Client*> client =
-      process.settings().cluster_file.empty() ? nullptr : process.Connected();
+      process.settings().cluster_file.empty()
+          ? nullptr
+          : process.ClusterName().and_then([&](const auto&) { return process.Connected(); });
   if (!client) return Fail(client.error());
   std::unique_ptr<Outlet> outlet(
       new Outlet(process, *client, std::move(stream), std::move(notes_folder), tile, tiles));
-  return outlet->NotesNow().map([&](Notes notes) {
-    outlet->notes_ = std::move(notes);
-    return std::move(outlet);
+  const Result<wire::StreamImage> image = outlet->Image();
+  if (!image) return Fail(image.error());
+  Result<Notes> notes = outlet->NotesOnDisk();
+  if (!notes) return Fail(notes.error());
+  outlet->notes_ = std::move(*notes);
+  // Another run's rewinds take nothing from a file that is only read.
+  return (only_reads ? outlet->notes_.HaveNamesake(outlet->cluster(), *image) : false)
+      .and_then([&](bool has_namesake) {
+        return outlet->notes_.Reconcile(has_namesake ? wire::StreamImage() : *image);
+      })
+      .map([&] { return std::move(outlet); });
+}
+
+Result<Notes> Outlet::NotesOnDisk() const {
+  return Notes::Read(NotesPath(notes_folder_, stream_, tile_));
+}
+
+Result<Outlet::Standing> Outlet::StandingNow() const {
+  return Image().and_then([&](const wire::StreamImage& image) {
+    return notes_.HaveNamesake(cluster(), image).and_then([&](bool has_namesake) {
+      Notes left = notes_;
+      return (has_namesake ? Status() : left.DropRewound(image)).map([&] {
+        return Standing{left.End(), has_namesake};
+      });
+    });
   });
 }
 
-Result<Notes> Outlet::NotesNow() const {
-  return Image().and_then([&](const wire::StreamImage& image) {
-    return StandingNotes(NotesPath(notes_folder_, stream_, tile_), image);
-  });
+Status Outlet::CheckStands(Step step) {
+  if (client_ == nullptr) return {};
+  Status asked;
+  const auto ask = [&] {
+    asked = client::ArchiveCalls(*client_)
+                .Read({stream_, step}, patience_)
+                .and_then([&](const wire::StreamImage& image) {
+                  if (checked_in_ == image.epoch) return Status();
+                  return StandingNow().map([&](const Standing& now) {
+                    checked_in_ = image.epoch;
+                    standing_end_ = now.end;
+                  });
+                });
+    return asked.has_value();
+  };
+  if (!trust_.Holds(ask) || step < standing_end_) return asked;
+  return Fail(Code::kRewound, "step {} of {} has been rewound since the file was opened", step,
+              Quoted(stream_));
 }
 
 bool Outlet::IsUnderWay() const {
@@ -221,7 +260,7 @@ Status Outlet::Open(Step step, const std::string& archive) {
           fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
           edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), step);
         }
-        return notes_.Rewrite(client_->cluster_id(), epoch_);
+        return notes_.Rewrite(cluster(), epoch_);
       })
       .and_then([&] {
         return process_.folder().Announce({stream_, archive});
@@ -255,7 +294,7 @@ Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> p
   if (step < notes_.End() || !writer_) {
     return Fail(Code::kConflict, "another file has gone on with its stream, {}", Quoted(stream_));
   }
-  note.cluster = client_->cluster_id();
+  note.cluster = cluster();
   note.epoch = epoch_;
   note.tiles = tiles_;
   note.is_in_doubt = is_in_doubt;

@@ -5,6 +5,7 @@
 #include "layer/notes.h"
 #include "layer/process.h"
 #include "layer/team.h"
+#include "layer/trust.h"
 
 namespace sluice::netcdf {
 
@@ -19,10 +20,16 @@ class Outlet {
     const Team* team = nullptr;  // If several ranks share the file. They all call Begin.
   };
 
+  // What has become of the steps that its notes tell of.
+  struct Standing {
+    Step end = 0;               // Those from here on have been rewound.
+    bool has_namesake = false;  // The cluster's stream of that name is another run's.
+  };
+
   // It changes nothing, so it also serves a program that only looks at a file.
   [[nodiscard]] static Result<std::unique_ptr<Outlet>> Of(Process& process, std::string stream,
                                                           fs::path notes_folder, Rank tile,
-                                                          std::uint32_t tiles);
+                                                          std::uint32_t tiles, bool only_reads);
 
   [[nodiscard]] const std::string& stream() const { return stream_; }
   [[nodiscard]] bool is_open() const { return writer_.has_value(); }
@@ -30,8 +37,14 @@ class Outlet {
   // Null only for a program that reads, and has no cluster.
   [[nodiscard]] const Client* client() const { return client_; }
   [[nodiscard]] Timeout patience() const { return patience_; }
-  // As they are on disk and in the cluster by now.
-  [[nodiscard]] Result<Notes> NotesNow() const;
+  // As dataset::ClusterName, if it has a client.
+  [[nodiscard]] const std::string& cluster() const { return process_.settings().cluster; }
+  // These three are for a program that reads.
+  [[nodiscard]] Result<Standing> StandingNow() const;
+  // As they are on disk by now.
+  [[nodiscard]] Result<Notes> NotesOnDisk() const;
+  // Fails if that step has been rewound since the notes were read.
+  [[nodiscard]] Status CheckStands(Step step);
   // Whether this launch has put the stream's last step.
   [[nodiscard]] bool IsUnderWay() const;
   // Whether that step, if there is one, has these fixed values.
@@ -97,6 +110,10 @@ class Outlet {
   std::optional<Pending<void>> put_;
   std::vector<Step> in_doubt_;
   Status health_;
+  // Of the last CheckStands that asked the cluster.
+  Trust trust_;
+  std::optional<core::Epoch> checked_in_;
+  Step standing_end_ = 0;
 };
 
 }  // namespace sluice::netcdf

@@ -186,7 +186,7 @@ Status Place::NoteKept(std::uint64_t variables) {
 
 Result<Outlet*> Place::OutletFor(const Tile& tile) {
   if (access_ == Access::kRead) {
-    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, stub_.tile, stub_.tiles)
+    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, stub_.tile, stub_.tiles, true)
         .map([&](std::unique_ptr<Outlet> own) { return (onlooker_ = std::move(own)).get(); });
   }
   bool is_new = stub_.stream.empty();

@@ -46,6 +46,10 @@ class Place {
   [[nodiscard]] fs::path SkeletonPath() const;
   [[nodiscard]] std::string ArchiveFor(const Tile& tile) const;
 
+  // Such a file may be the program's account of its failure.
+  void NoteOpenedInFailure() { was_opened_in_failure_ = true; }
+  [[nodiscard]] bool was_opened_in_failure() const { return was_opened_in_failure_; }
+
   // Before the skeleton is created or opened. With a team it is collective, and only rank 0 writes
   // the stub and the notes from then on.
   [[nodiscard]] Status Prepare(const Team* team);
@@ -75,6 +79,7 @@ class Place {
   Rule rule_;
   Stub stub_;
   Access access_;
+  bool was_opened_in_failure_ = false;
   Rank rank_ = 0;                     // In its team.
   std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.
   std::shared_ptr<View> view_;

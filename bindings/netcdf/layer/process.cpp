@@ -7,6 +7,7 @@
 
 #include "client/archive_calls.h"
 #include "core/streams/portable.h"
+#include "dataset/cluster_name.h"
 #include "layer/outlet.h"
 
 namespace sluice::netcdf {
@@ -39,11 +40,20 @@ Result<const Client*> Process::Connected() {
       .map([&](Client client) -> const Client* { return &client_.emplace(std::move(client)); });
 }
 
+Result<std::string> Process::ClusterName() {
+  if (!settings_.cluster.empty()) return settings_.cluster;
+  return Connected()
+      .and_then([&](const Client* client) {
+        return dataset::AskClusterName(*client, settings_.patience);
+      })
+      .map([&](const std::string& name) { return settings_.cluster = name; });
+}
+
 Result<Outlet*> Process::OutletFor(const std::string& stream, const fs::path& notes_folder,
                                    Rank tile, std::uint32_t tiles) {
   const std::pair key(stream, tile);
   if (!outlets_.contains(key)) {
-    auto outlet = Outlet::Of(*this, stream, notes_folder, tile, tiles);
+    auto outlet = Outlet::Of(*this, stream, notes_folder, tile, tiles, false);
     if (!outlet) return Fail(outlet.error());
     outlets_[key] = std::move(*outlet);
   }

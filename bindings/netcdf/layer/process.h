@@ -28,6 +28,8 @@ class Process {
 
   // It connects when it is first needed, since most processes of a launch write no such file.
   [[nodiscard]] Result<const Client*> Connected();
+  // As dataset::ClusterName.
+  [[nodiscard]] Result<std::string> ClusterName();
   // They last until the process ends, since a file may be opened again.
   [[nodiscard]] Result<Outlet*> OutletFor(const std::string& stream, const fs::path& notes_folder,
                                           Rank tile, std::uint32_t tiles);
@@ -35,9 +37,9 @@ class Process {
   [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
 
   void Tell(const Remark& remark) const;
-  // Whether a close may be part of a crash, given what Python says.
-  [[nodiscard]] bool MayBeFailing(bool by_python) const {
-    return has_succeeded_ ? !*has_succeeded_ : by_python;
+  // Whether a close may be part of a crash, given what the thread shows.
+  [[nodiscard]] bool MayBeFailing(bool by_thread) const {
+    return has_succeeded_ ? !*has_succeeded_ : by_thread;
   }
   // The program has outlived such closes, so their records are delivered.
   void GoOn();

@@ -41,6 +41,10 @@ Status Reading::Get(const ArraySpec& variable, Slab slab, std::byte* to) {
   run_end_ = is_run ? end : start;
 
   const auto is_held = [&] { return is_run && start >= held_start_ && end <= held_end_; };
+  if (is_held() && !variable.fixed &&
+      !trust_.Holds([&] { return dataset_.StillHas(slab.start[0]); })) {
+    held_end_ = held_start_;
+  }
   if (goes_on && !is_held()) ReadAhead(variable, slab);
   if (is_held()) {
     std::memcpy(to, &held_[(start - held_start_) * width], (end - start) * width);
@@ -77,6 +81,7 @@ void Reading::ReadAhead(const ArraySpec& variable, Slab slab) {
       dataset_.Read({variable.name, box, variable.dtype, held_.data()}).has_value();
   held_start_ = OffsetOf(variable, {box.start, box.count}, false);
   held_end_ = held_start_ + (is_read ? elements : 0);
+  trust_.Renew();
 }
 
 }  // namespace sluice::netcdf

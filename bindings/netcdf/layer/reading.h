@@ -27,6 +27,7 @@ class Reading {
   std::uint64_t held_start_ = 0;
   std::uint64_t held_end_ = 0;
   Bytes held_;
+  Trust trust_;  // In those.
 };
 
 }  // namespace sluice::netcdf

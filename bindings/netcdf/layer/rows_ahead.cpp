@@ -38,13 +38,20 @@ void RowsAhead::Row::Plan(std::uint64_t place, const std::vector<const ArraySpec
   }
 }
 
+Status RowsAhead::Row::Fetch(const dataset::Dataset& dataset) {
+  return dataset.ReadAll(pieces).map([&] { trust.Renew(); });
+}
+
 ByteView RowsAhead::Find(const dataset::Dataset& dataset, const ArraySpec& variable, Slab slab) {
   if (slab.start[0] != current_.number) MoveTo(dataset, slab.start[0], variable);
   Use& use = uses_[&variable];
   use.elements += slab.elements();
   ++use.calls;
   const auto found = current_.values.find(&variable);
-  return found != current_.values.end() ? found->second : ByteSpan();
+  if (found == current_.values.end()) return {};
+  if (current_.trust.Holds([&] { return dataset.StillHas(current_.number); })) return found->second;
+  current_.values.clear();
+  return {};
 }
 
 std::vector<const ArraySpec*> RowsAhead::TakeWanted() {
@@ -76,14 +83,14 @@ void RowsAhead::MoveTo(const dataset::Dataset& dataset, std::uint64_t row, const
     // One that reads variable after variable has come back for another.
     if (!goes_on && std::ranges::count(wanted, &first) == 0) wanted.clear();
     current_.Plan(row, wanted);
-    if (!dataset.ReadAll(current_.pieces)) current_.values.clear();
+    if (!current_.Fetch(dataset)) current_.values.clear();
   }
   std::uint64_t bytes = 0;
   for (const ArraySpec* const each : wanted) bytes += BytesOfRow(*each);
   if (bytes < kLeastHiddenBytes || !goes_on || row + 1 == dataset.rows()) return;
   next_->Plan(row + 1, wanted);
   fetch_ = std::async(std::launch::async,
-                      [dataset, next = next_.get()] { return dataset.ReadAll(next->pieces); });
+                      [dataset, next = next_.get()] { return next->Fetch(dataset); });
 }
 
 }  // namespace sluice::netcdf

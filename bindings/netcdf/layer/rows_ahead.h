@@ -7,6 +7,7 @@
 
 #include "dataset/dataset.h"
 #include "layer/slab.h"
+#include "layer/trust.h"
 
 namespace sluice::netcdf {
 
@@ -23,11 +24,13 @@ class RowsAhead {
   };
   struct Row {
     void Plan(std::uint64_t place, const std::vector<const ArraySpec*>& variables);
+    [[nodiscard]] Status Fetch(const dataset::Dataset& dataset);
 
     std::uint64_t number = 0;
     std::map<const ArraySpec*, ByteSpan> values;
     std::vector<Target> pieces;
     Bytes memory;
+    Trust trust;
   };
 
   void MoveTo(const dataset::Dataset& dataset, std::uint64_t row, const ArraySpec& first);

@@ -1,5 +1,9 @@
 #include "layer/unwinding.h"
 
+#include <gnu/lib-names.h>
+#include <unwind.h>
+
+#include <cstdint>
 #include <initializer_list>
 
 #include "layer/symbols.h"
@@ -34,8 +38,6 @@ struct Python {
   bool is_here = false;
 };
 
-}  // namespace
-
 bool PythonMayBeFailing() {
   static const Python kPython;
   if (!kPython.is_here) return false;
@@ -55,6 +57,36 @@ bool PythonMayBeFailing() {
   for (void* const object : {type, value, trace}) kPython.drop(object);
   kPython.unlock(state);
   return is_failing;
+}
+
+// The layer may have a C++ library of its own, so it asks the program's.
+bool HasExceptionUnderWay() {
+  int (*uncaught)() = nullptr;
+  Symbols(RTLD_DEFAULT)(uncaught, "_ZSt19uncaught_exceptionsv");
+  return uncaught != nullptr && uncaught() > 0;
+}
+
+// A handler that was given to `atexit` after the layer's own runs before that one.
+bool IsInExitOrSignal() {
+  static const auto kExit =
+      reinterpret_cast<std::uintptr_t>(::dlsym(::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
+  bool is_found = false;
+  _Unwind_Backtrace(
+      [](_Unwind_Context* frame, void* found) {
+        int was_interrupted = 0;
+        _Unwind_GetIPInfo(frame, &was_interrupted);
+        if (was_interrupted == 0 && _Unwind_GetRegionStart(frame) != kExit) return _URC_NO_REASON;
+        *static_cast<bool*>(found) = true;
+        return _URC_END_OF_STACK;
+      },
+      &is_found);
+  return is_found;
+}
+
+}  // namespace
+
+bool ThreadMayBeFailing() {
+  return IsInExitOrSignal() || HasExceptionUnderWay() || PythonMayBeFailing();
 }
 
 }  // namespace sluice::netcdf

@@ -20,6 +20,7 @@ struct Settings {
   std::string run;
   std::string folder;          // In which the launch began.
   std::string cluster_file{};  // Empty if only archives can be read.
+  std::string cluster{};       // As dataset::ClusterName. Empty if nothing is written.
   Timeout patience{};
   std::vector<Rule> rules{};
   std::vector<ConsumerGroup> consumers{};
