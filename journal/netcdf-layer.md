@@ -97,6 +97,13 @@ Python closes a file while an exception passes, and again as it shuts down, so t
 The process's own exit code decides, since a script may ignore it. A program in C that closes its file and then exits with 1
 has completed the record by its own call.
 
+A tester weighed that last case again, and kept it. The close is one of the ways to complete a record, it has promised that the
+record is saved, and the real file has the same holes. But three other closes are part of a crash, and delivered half a record:
+in a handler that `atexit` got after the first file was opened, in a signal's handler, and in a destructor while a C++ exception
+passes. The layer now looks for `exit` and for a signal's frame on the stack, and asks the program's C++ library. The rule also
+went too far: a file that a program opened and wrote whole because of its failure, such as a dump, was withheld. It is now
+delivered, unless ranks share it.
+
 | Wrong answer | Now |
 |---|---|
 | After a rewind, a leg of tiles took an earlier leg's start | A decision holds only in the attempt that it left. Naming its folder after the attempt would not do, since the deciding tile itself may rewind |

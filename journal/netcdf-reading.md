@@ -77,3 +77,21 @@ Seeded programs now also read: every stub that was written, by slabs, strides, m
 cluster, from archives with and without a cluster, and by the stream's name. With 580 further seeds, the first difference was a
 file whose variable changed its `units` between records. The dataset refuses that, so its fields give an error. The test now allows
 that for programs which do such things, and seeds 225 to 400 then passed.
+
+## What an independent tester found
+
+Each of these has a test that failed before.
+
+| Wrong answer | Now |
+|---|---|
+| With another cluster in `$SLUICE_CLUSTER`, a stub showed the fields of another run that had a stream of the same name, and lost records by that run's rewinds | Notes name their cluster and its founding, as exports do. Live steps count only in that cluster, or in one that imported them from it |
+| A reader opened a stub, and its own launch rewound the stream and wrote the record again. It got the new fields with the old times | The stream's rewinds decide, besides the notes |
+| After a rewind, an open file still gave values that it had read ahead, and a stub gave its small variables from the notes | It asks whether the step stands, if its last word is over 10 ms old |
+| A worker gave every step the same path, so a tool that an earlier command had left running read a later step | Each has a path of its own, and the last one is removed |
+
+To ask at every call would cost a round trip for each line of `ncdump`. To ask only at each new row would let a program that
+pauses in a row go on with a discarded step for as long as it likes. The cost of asking every 10 ms was not measured.
+
+These held, with every value compared: random slabs and runs of lines from a stub, a stream and an archive; the leader's death
+during a read; and releases while a stream or a stub was open. So did 72 exits or forks around a fetch, archives of 0.5.0 in
+`ncdump`, `ncra` and CDO, and a worker with a time limit, a step that always failed and a rewind under its tool.

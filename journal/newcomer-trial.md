@@ -39,3 +39,18 @@ I fixed none of these. None lost acknowledged data of a complete step.
 2. **Readers wait for that step, which can never be finished.** In the same case, each further `next` waits the whole 8 s before it fails again, while step 1 is ready.
    That also holds up a lone worker and a subscriber with `max_lag=1`. The manual's rules allow it. An abort frees all three. It was [fixed later](bugs/reader_waits_for_cut_off_step.md).
 3. **The summary of `history` can point past the cause.** Let one of four ranks that do not wait for each other sleep 3 s once, at step 50. Steps 50 to 71 then all take 3.01 s to fill, and the summary named step 60. The rank was right.
+
+## A second trial: an unmodified netCDF program
+
+Another newcomer read only the README and the shortened manual, and took a finished build. A C program wrote 70 daily records to five
+nodes on one host. It went through `sluice run --netcdf --archive` at the first try with a cluster. xarray gave the right mean, and
+`ncdump`, `cdo remapbil`, `ncra` and `sluice convert --per month` all succeeded. A second run was refused, with the command that rewinds.
+Slurm was not tried.
+
+| Where I tripped | Mended in |
+|---|---|
+| The first example needs a cluster, and both pages led only to Slurm. `sluice up` was further down, in an example of something else | The README, `netcdf.md` |
+| The README's example ended at an archive, and did not say what to do with one | The README |
+| A plain `ncdump` of the model's file says only "Invalid argument" | `netcdf.md` |
+
+`sluice:ocean_his.nc` shows nothing once the archive has released the steps, but its message says where they are.
