@@ -14,6 +14,7 @@
 #include "netcdf_tools.h"
 #include "run_process.h"
 #include "run_report.h"
+#include "wire/cluster_file.h"
 
 namespace sluice::cli {
 namespace {
@@ -311,8 +312,9 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
   }
   // An archive can be read after the job, whose cluster has gone.
   const char* const inherited = std::getenv("SLUICE_CLUSTER");  // NOLINT(concurrency-mt-unsafe)
-  if (std::error_code error; !settings.rules.empty() || !cluster_file_.empty() ||
-                             (inherited != nullptr && fs::exists(inherited, error))) {
+  if (std::error_code error;
+      !settings.rules.empty() || !cluster_file_.empty() ||
+      (inherited != nullptr && fs::exists(wire::ClusterFileIn(inherited), error))) {
     settings.cluster_file = fs::absolute(FindClusterFile(cluster_file_));
   }
   std::vector<std::string> groups = consumers_;

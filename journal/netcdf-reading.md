@@ -89,6 +89,8 @@ Each of these has a test that failed before.
 | After a rewind, an open file still gave values that it had read ahead, and a stub gave its small variables from the notes | It asks whether the step stands, if its last word is over 10 ms old |
 | A worker gave every step the same path, so a tool that an earlier command had left running read a later step | Each has a path of its own, and the last one is removed |
 
+After `sluice down`, a stub also failed after a minute if `$SLUICE_CLUSTER` named the cluster's folder, which stays. Now its file counts.
+
 To ask at every call would cost a round trip for each line of `ncdump`. To ask only at each new row would let a program that
 pauses in a row go on with a discarded step for as long as it likes. The cost of asking every 10 ms was not measured.
 

@@ -132,6 +132,17 @@ def test_an_archive_that_missed_a_restart_is_not_read(monkeypatch: pytest.Monkey
 
 
 @pytest.mark.usefixtures("client")
+def test_a_stub_is_read_after_its_cluster_has_left_a_folder(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    launch(model("leg([1, 2])"), readers=ARCHIVE)
+    Path("staging").mkdir()
+    monkeypatch.setenv("SLUICE_CLUSTER", "staging")
+    run(*READ, "nccopy", "his.nc", "copy.nc")
+    assert values_of("copy.nc", "u") == [[1] * 40, [2] * 40]
+
+
+@pytest.mark.usefixtures("client")
 def test_a_launch_reads_one_stream_and_writes_another() -> None:
     launch(model("leg([1, 2])"))
     launch(["nccopy", "sluice:his.nc", "his2.nc"])
