@@ -279,3 +279,16 @@ def test_a_workers_file_does_not_come_to_show_a_later_step() -> None:
     launch(model("leg([1, 2])"), readers=[])
     script = 'test {step} = 0 || ! ncdump "$(cat first)" && echo {file} >first'
     run("sluice", "work", stream_of(), "late", "--netcdf", "--", "sh", "-c", script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset has one form for an array")
+@pytest.mark.usefixtures("client")
+def test_a_stub_whose_variable_changed_its_units() -> None:
+    program = """
+    with create() as f:
+        for record, units in enumerate("mmK"):
+            f["u"].units = units
+            write(f, record, record)
+    """
+    launch(model(program))
+    run(*READ, "ncdump", "his.nc")

@@ -371,3 +371,18 @@ def test_a_file_that_is_written_because_of_a_failure(client: sluice.Client, is_w
     """
     launch(model(program), exits=1)
     assert series(client, "u") == [7] * is_whole
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its two ends are compared")
+@pytest.mark.usefixtures("client")
+def test_a_kept_file_that_was_edited_in_its_middle() -> None:
+    first = """
+    with create() as f:
+        f.createDimension("y", 1 << 18)
+        f.createVariable("w", "f4", ("time", "y"))
+        write(f, 0, 1, "uvw")
+    """
+    launch(model(first), "--keep-files")
+    run(*model("with netCDF4.Dataset('his.nc', 'a') as f: f['w'][0, 1 << 17] = 9"))
+    restart = model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 2, 'uvw')")
+    launch(restart, "--keep-files", exits=1)
