@@ -56,3 +56,26 @@ Those are interfaces and not histories, so they came back. A second comparison w
 The comparison with Valkey and SST, and the step of 2 TB, are still 0.4.0's figures, and say so. They are the newest of their kind.
 
 Nobody new has yet followed this text to a running job. Every example that a test ran is still run, and [a test](../tests/bindings/test_links.py) now checks the links and that the README lists every page.
+
+## A second reader's comparison
+
+Someone other than the author then compared the old text with the new, by reading alone. That covered the guarantees, the rules of calls, recovery, archives, exports, ADIOS2, the languages' pages and the changelog.
+The pages on netCDF, admission, networks, sizing, stalls, installing, the hand-off, formats, architecture and performance were not compared.
+
+The five promises had kept their clauses, but for the weakness of a cluster that has grown to three hosts. Most of the damage was of one kind: a sentence had lost its condition, and so promised more than the code does.
+
+| The short text said | What holds |
+|---|---|
+| A mean is of "each P steps that it takes" | Periods go by step numbers, so a model that counts in tens needs `--every 10` |
+| An ADIOS2 `Close` throws if a step lacks variables | Only with `BeginStep` and `EndStep`, and an empty step is published |
+| `BeginStep` throws when the writer goes back | Not for a new reader and step 0 |
+| Borrowed memory must last until `EndStep` | It must also stay unchanged |
+| A rank that waits for room in another stream is not late | A non-blocking put excuses it only while the program waits or polls |
+| A second archive waits for the first, even without locks | One of another stream may take over |
+| A single rank may restart with no rewind | Only if its values will be the same |
+| An unsubscribed group's steps "normally" wait | Whether they are freed depends on the other groups |
+
+The rule for cutting had spared what an error message does not explain, but had missed some mistakes that give no error. These came back: a mark that is not declared is rounded, `--trust-filters` can drop coordinates,
+a step that never spills is never durable, and a tensor moves when a queue shares it. The changelog had lost where steps that 0.4.0 mislaid can still be found.
+
+The guarantees also said nothing of `sluice recover --gone`, after which a released, aborted or rewound step can be read again. They now have a section on that.
