@@ -9,6 +9,7 @@
 
 **Fix.** A writer whose put is refused [tries the earlier writer's cut](../fixed-arrays.md#repeats-that-are-cut-otherwise). A put with a buffer that mixes fixed arrays
 with others cannot be parted, so that case is open, as `buffered_repeat_with_fixed_arrays_conflicts`.
+So is `restart_before_half_a_grid_conflicts`: a seal tries with all that its writer added and with none, but the step may hold just some.
 
 **Test.** `test_restart_adds_fixed_arrays_singly`.
 

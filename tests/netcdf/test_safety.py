@@ -213,6 +213,19 @@ def test_dated_files_continue_one_stream(client: sluice.Client) -> None:
     assert series(client) == [1, 2, 3, 4.5, 6]
 
 
+def test_only_the_first_dated_file_has_the_mask(client: sluice.Client) -> None:
+    program = """
+    for time in 1, 2:
+        with create(f"his_{time}.nc") as file:
+            mask = file.createVariable("mask", "f4", "x", fill_value=-1)
+            if time == 1:
+                mask[:] = 1
+            write(file, 0, time)
+    """
+    launch(model(program), rules=f"stream = {stream_of()}")
+    assert series(client, "mask") == [1, -1]
+
+
 @pytest.mark.usefixtures("client")
 def test_no_match_and_escapes_are_reported() -> None:
     assert "no file that matches 'his*.nc'" in launch(model("leg([1], 'avg.nc')"), exits=1)

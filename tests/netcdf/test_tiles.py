@@ -100,6 +100,30 @@ def test_legs_and_restarts(client: sluice.Client) -> None:
     assert_joined(client, [1, 2, 3, 7, 8, 9])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mask seems to be lost")
+@pytest.mark.usefixtures("client")
+def test_only_the_first_leg_of_tiles_has_the_mask() -> None:
+    def leg(time: int) -> None:
+        program = f"""
+        for number in range(2):
+            with create(f"his_{{number}}.nc") as file:
+                file.setncatts(dict(me=number, i0=40 * number, width=80))
+                mask = file.createVariable("mask", "f4", "x", fill_value=-1)
+                if {time} == 1:
+                    mask[:] = 1
+                write(file, 0, {time})
+        """
+        launch(model(program), rules="tile = me\ntiles = 2\nsplit x = i0 width")
+
+    leg(1)
+    try:
+        leg(2)
+    except AssertionError as failure:
+        if "lacks values that the fixed array 'mask'" in str(failure):
+            pytest.fail("a leg that leaves a fixed variable empty is refused")
+        raise
+
+
 def test_a_tile_that_falls_behind_in_a_crash(client: sluice.Client) -> None:
     first = "for n in range(4): tile('fms', n, [1, 2][: 2 if n else 1])"
     launch(model(f"{TILES}{first}\ncrash()"), pattern="his*", exits=137)

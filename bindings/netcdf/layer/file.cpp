@@ -394,7 +394,10 @@ Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {
     Values& values = variable.has_records ? record[id] : fixed_[id];
     const std::optional<Layout::Part>& part = layout_->parts[id];
     const ArraySpec& array = layout_->declaration.arrays[id];
-    const bool is_hole = !values.touched() && !array.fill.empty();
+    // An earlier file may have had values there, which a hole would seem to have lost. But a tile's
+    // fill must not take the place of a neighbour's values.
+    const bool needs_fill = array.fixed && tile_.count == 1;
+    const bool is_hole = !values.touched() && !array.fill.empty() && !needs_fill;
     if (!part || is_hole || (!variable.has_records && id < given_)) continue;
     std::vector<Source>& copies = array.fixed ? fixed_copies : other_copies;
     Source piece = part->piece;

@@ -33,6 +33,10 @@ PutCall WithoutAdded(const PutCall& seal) {
 PutCall WithoutFixed(const PutCall& put) {
   PutCall rest = PartOf(put, put.pieces, {});
   std::erase_if(rest.pieces, [&](const Source& piece) { return IsFixed(*put.schema, piece); });
+  const std::vector<ArraySpec>& arrays = put.schema->declaration().arrays;
+  // A draft may leave its shared ones to the seal too.
+  if (put.draft)
+    std::erase_if(rest.shared, [&](const auto& own) { return arrays[own.first].fixed; });
   return rest;
 }
 
@@ -76,8 +80,9 @@ Steps<void> Writing::RepeatApart(Tries& tries, WriterState& writer, const Turn& 
     auto begun = Begin(tries, writer, fixed, std::nullopt);
     const Result<wire::Grant> grant = co_await begun;
     if (grant && !grant->sealed_without) break;
-    if (grant) {
-      // The step can take no more, and the repeat of its seal will compare them.
+    // Either the step can take no more, and the repeat of its seal will compare them. Or this run
+    // may add nothing until it has repeated an earlier one's puts, and a draft's adds can wait.
+    if (grant || (call.draft && grant.error().code == Code::kConflict)) {
       FixedPieces::LeaveToSeal(call.step, *std::exchange(call.fixed, nullptr));
       co_return Status();
     }

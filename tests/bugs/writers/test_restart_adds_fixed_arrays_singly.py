@@ -101,3 +101,66 @@ def test_buffered_repeat_with_fixed_arrays_conflicts(lab: Lab, trigger: bool) ->
     buffer = 1000 if trigger else None
     error = error_of(client.writer("s").start_put(1, pieces, MODEL, seal=False, buffer=buffer).wait)
     expect(error is None, f"the same values are refused: {error}")
+
+
+def relaunch_within_step(client: sluice.Client, stream: str, calls: str, way: str) -> None:
+    """A run is killed within step 1, and one of another name begins there with these calls."""
+    writer = client.writer(stream, run="first")
+    put_step(writer, 0, calls.split(), way, 7)
+    put_step(writer, 1, ["t", "u"], "blocking", 7)
+    writer.detach()
+    writer = client.writer(stream, run="second")
+    put_step(writer, 1, calls.split(), way, 7)
+    put_step(writer, 2, ["t", "u."], way, 7)
+
+
+def test_relaunched_draft_adds_its_grid_before_its_repeats(lab: Lab) -> None:
+    client = lab.up().connect()
+    for number, calls in enumerate(["x y t u.", "t xy u.", "tx u y."]):
+        relaunch_within_step(client, f"s{number}", calls, "draft")
+        for step in range(3):
+            read = client.observer(f"s{number}").open(step)
+            assert [read[name][0] for name in NAMES] == [step, 7, step, 7], calls
+
+    writer = client.writer("other", run="first")
+    put_step(writer, 0, ["x", "y"], "blocking", 7)
+    writer.detach()
+    with pytest.raises(sluice.errors.ConflictError, match="other bytes"):
+        put_step(client.writer("other", run="second"), 0, ["x", "y", "t", "u."], "draft", 8)
+
+
+@open_bug("relaunch_puts_grid_before_its_repeats")
+def test_relaunch_puts_grid_before_its_repeats(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    calls = "xy t u ." if trigger else "t u xy ."
+    error = error_of(lambda: relaunch_within_step(client, "s", calls, "blocking"))
+    expect(error is None, f"the same values are refused: {error}")
+
+
+@open_bug("restart_before_half_a_grid_conflicts")
+@pytest.mark.usefixtures("one_run")
+def test_restart_before_half_a_grid_conflicts(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    for step, calls in (0, "x y t u ."), (1, "x" if trigger else "x y"), (0, "x y t u ."):
+        writer = client.writer("s")
+        put_step(writer, step, calls.split(), "blocking", 7)
+    error = error_of(lambda: put_step(writer, 1, ["t", "u", "."], "blocking", 7))
+    expect(error is None, f"the same values are refused: {error}")
+
+
+def test_relaunched_draft_adds_a_shared_fixed_value_first(lab: Lab) -> None:
+    client = lab.up().connect()
+    scalar = sluice.Array("ntimes", "float64", fixed=True, shared=True)
+    layout = sluice.Declaration([sluice.Array("t", "float64", 4), scalar], consumers={"g": 1})
+    field, value = {"t": np.ones(4)}, {"ntimes": np.array(9.0)}
+    writer = client.writer("s", run="first")
+    writer.put(0, field | value, layout)
+    writer.put(1, field, layout, seal=False)
+    writer.detach()
+    with client.writer("s", run="second").begin(1, layout) as draft:
+        draft.add(value)
+        draft.add(field)
+    assert client.observer("s").open(1)["ntimes"][...] == 9
+    draft = client.writer("s", run="second").begin(1, layout)
+    with pytest.raises(sluice.errors.ConflictError):
+        draft.add({"ntimes": np.array(8.0)})
