@@ -58,6 +58,22 @@ The price is that a draft with lists waits once in each 3.5 MiB, even on a fast 
 With 300 variables of 1,000 scattered cells, on three nodes, a rank's step takes 1,809,152 bytes through a draft, 1,808,128 as one call and 2,290,432 as started puts. The stall was not measured again in an optimised build.
 Each add is still arranged and hashed with its own table, so a rank's CPU cannot have fallen. Six of 150 simulated seeds had such series, and all passed.
 
+## Under attack
+
+All of these read back every value, on four real nodes. None found a fault in bundles or shared tables.
+
+| Trial | Size |
+|---|---|
+| C++: up to three threads on one writer, started puts and drafts, random cancels, short timeouts, memory freed at the first allowed moment, restarts within a step, and nodes killed or paused | 970 steps with the client under AddressSanitizer, 470 under ThreadSanitizer, and 480 without |
+| Python: drawn models with several lists, levels and fixed arrays, restarted within steps with other batching and names, then rewound, spilled, exported and imported | 68 models |
+| Fortran: drafts of strided and listed adds, dropped and restarted, with nodes killed or paused | 500 steps, with 47 calls repeated after a timeout |
+
+The nodes and the Python extension ran under no sanitizer. Two faults came up with fixed arrays: [a relaunch that gives its grid first](bugs/relaunch_puts_grid_before_its_repeats.md),
+and [a netCDF file that omits one](bugs/later_file_omits_fixed_variable.md).
+
+The simulator ends a spell itself before it saves a draft without sealing. That hides nothing: the real client makes such a call only from `Hold`, which ends the spell too,
+and it acknowledges nothing by it. The simulator's seals still end their spells by the client's own code.
+
 ## Blocking puts
 
 A small blocking put already sends its bytes with its request, as a parcel. The gateway stores two copies and proposes the commit, and the leader puts all waiting commits in one entry.
