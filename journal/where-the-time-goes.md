@@ -111,3 +111,7 @@ Packets, still. A host's 28 MB would fit in 500 of them, and its get takes 16,00
 1. Every rank keeps its own control connection, pings and keepalives. A host needs one voice.
 2. A carrier takes only what the host moves in 70 ms, which on these slow hosts is presumably one or two gets. How many were combined was not counted.
 3. Puts are not combined at all.
+
+## After one voice for a host
+
+Idle ranks now share their pings, and idle links are seldom probed. Does that cut a host's packets at full size, and does the tail go with them? Only the same 224 machines can tell.
