@@ -45,6 +45,29 @@ each step that was complete on any survivor, and that a consumer has been told b
 | An old handle's get said only that a kept step was lost | It adds that the steps can be read, in doubt |
 | The command took 11 s, since it asked three nodes for the status first, and each waited for the silent | It asks one |
 
+## On real processes
+
+Clusters of 7 to 9 unoptimised nodes ran on a busy machine, in network namespaces where packets had to be dropped.
+
+| Trial | Outcome |
+|---|---|
+| The voters were only cut off, with a writer and a reader on their side, or only paused | They exited 1.2 s after the network healed, or 0.2 s after they woke. Until then they took puts. Consumers were told, also of a stream that only they knew |
+| Consent on both sides, one of which had a quorum | That side was fenced all the same |
+| Consent in two minorities | Both serve and stay apart, and each one's status and log name the other |
+| The command killed after the salvage, then the voters wake | They rejoin, and all steps stay in doubt |
+| Consent twice, a second loss before the rewind, two racks of four, a reboot of all with steps on flash, export and import | Every whole step was read right, after the news |
+| A running writer and reader | Of 51 waiting steps the reader lost just the 7 that the command named |
+| Three workers of one group | **Only the first was told.** Now each is, before it takes a step. Failing afterwards, as an open by number does, would use up a delivery |
+
+From consent to the first put took 3.6 s where the hosts refused connections, and 6.4 to 10.1 s in five runs where they were silent. So the goal of 10 s is
+missed at worst. Of the slowest run that was traced, 3.6 s went on finding a node that answers. Each of three surveys then waits 1 s for the silent, and the salvage
+3 s for late nodes. Not calling the named nodes would save the first part. The last is a safeguard, and stays.
+
+The case that the simulator avoids is wider than it seemed. With five nodes on the host that is left, and one on each new host, even an empty cluster keeps
+nodes as domains, since hosts would halve its room. Nothing is lost and the status says that a host is not covered, but its advice to restart a node does
+not help there. The ledger cannot tell this cluster from one that began on one host, for which that rule is right. It is open, as
+`test_one_host_left_stays_exposed`.
+
 ## Not built
 
 The partial fix for rebooted voters, in which holders note a consumer's first get, was not tried. A salvage with no operator still keeps no step in memory.

@@ -9,8 +9,12 @@ until those nodes restarted.
 whose last record had been discarded was removed by name, which would have deleted one that returned just then.
 
 **Fix.** A node [remembers](../../src/store/flash/absent_files.h) each file that has vanished, and never removes it. It looks for a few of them twice a second.
-A read of a fragment that such a file may hold looks first, so the very next get succeeds. A file counts as back once its last page can be read, which
-a copy in progress fails. It is then read as at a start.
+A read of a fragment that such a file may hold looks first, so the very next get succeeds. A file counts as back once all its records verify.
+It is then read as at a start.
+
+At first it was enough that the last page could be read. But some copies give a file its length before its bytes. With 46 such files on real disks, the
+nodes took them back half filled, and then deleted them all, so 16 steps stayed lost. A file that is not yet filled is now left alone, and read again after
+a quarter of the time that it has been so, or a minute at most. One that returns damaged thus waits for a restart.
 
 | Option | Why not |
 |---|---|

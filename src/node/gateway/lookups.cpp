@@ -48,6 +48,19 @@ void MentionDoubt(const core::State& state, const core::Stream& stream, Error& l
       live.begin()->first);
 }
 
+// The group's news goes to one worker only. The others hear before they take such a step, since an
+// open that failed afterwards would count as a delivery.
+Status CheckWorkerKnowsOfDoubt(const core::State& state, const core::Stream& stream,
+                               const wire::Open& open, const core::StagedStep& staged) {
+  if (!stream.loss || !core::IsInDoubt(state, staged) || HasHeardOfLoss(stream, open)) return {};
+  return Fail({Code::kDataLost,
+               fmt::format("{} is in doubt, since the ledger's lost voters may have released, "
+                           "aborted or rewound it. To take such steps anyway, call again with this "
+                           "worker, or run `sluice forget`",
+                           staged.Name()),
+               stream.loss->FirstFor(open.pin.consumer.group)});
+}
+
 // Searches a stream, also one that is dormant or to which nothing has happened.
 template <class Search>
 Result<const core::StagedStep*> WithStream(const core::State& state, const std::string& name,
@@ -186,6 +199,10 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
                  : core::StepToRead(state_, open.stream, stream, open.pin.step, consumer);
     });
     if (!told) return found;
+    if (found && is_worker) {
+      found = CheckWorkerKnowsOfDoubt(state_, stream, open, **found).map([&] { return *found; });
+      if (!found) return found;
+    }
     // What Next passes over may have been released by a job of another size.
     const Step next = found ? (*found)->step : kMaxStep;
     return core::CheckDealtTo(state_, stream, consumer.group, open.ranks,

@@ -423,8 +423,31 @@ void SegmentFiles::LookForAbsent() {
   absent_.TakeInTurn(std::bind_front(&SegmentFiles::Readmit, this));
 }
 
+bool SegmentFiles::IsFilled(const File& file) {
+  constexpr Duration kLongestPause = 1min;
+  const Instant now = loop_.Now();
+  Unfilled& seen = unfilled_.try_emplace(file.name, Unfilled{now, now}).first->second;
+  if (now < seen.look_at) return false;
+  const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
+  transferred_ += contents.size();
+  const auto records = directory_.Read(file.name, 0, contents).and_then([&] {
+    return ParseSegment(contents, owner_);
+  });
+  std::uint64_t sound = 0;
+  if (records) {
+    for (const SegmentRecord& record : *records) sound += StoredBytes(record.length);
+  }
+  if (sound > 0 && SegmentBytesFor(sound) >= contents.size()) {
+    unfilled_.erase(file.name);
+    return true;
+  }
+  // It may be damaged for good.
+  seen.look_at = now + std::min(kLongestPause, (now - seen.since) / 4);
+  return false;
+}
+
 bool SegmentFiles::Readmit(const File& file) {
-  if (!IsWhole(file)) return false;
+  if (!IsWhole(file) || !IsFilled(file)) return false;
   CollectDeadSegments();
   if (files_.contains(file.number)) {
     if (!index_.HoldSegment(file.number)) return false;  // It has just died, or is yet to be read.

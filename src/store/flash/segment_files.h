@@ -83,6 +83,10 @@ class SegmentFiles {
 
  private:
   using File = SegmentFile;
+  struct Unfilled {
+    Instant since;
+    Instant look_at;
+  };
   struct Garbage {
     File file;
     bool expected = true;  // To be there still. A failed write may or may not have left a file.
@@ -116,6 +120,8 @@ class SegmentFiles {
   // Only opens it, to note whether it is missing.
   void LookFor(const File& file);
   [[nodiscard]] bool IsWhole(const File& file);
+  // Whether all its records verify. A copy may give a file its full length before its bytes.
+  [[nodiscard]] bool IsFilled(const File& file);
   // Queues an absent file for RecoverMore, if all of it is there again.
   [[nodiscard]] bool Readmit(const File& file);
   void CollectDeadSegments();
@@ -151,6 +157,7 @@ class SegmentFiles {
   std::deque<Garbage> garbage_;
   std::set<std::string> short_or_gone_;
   AbsentFiles absent_{2 * capacity_};  // None is removed, in case it returns just then.
+  std::map<std::string, Unfilled> unfilled_;
   bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 

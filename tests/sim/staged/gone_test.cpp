@@ -147,6 +147,35 @@ TEST_P(GoneTest, NoReaderGetsAStepUntoldThatOnlyTheyKnewToHaveEnded) {
   }
 }
 
+TEST_P(GoneTest, EveryWorkerIsToldBeforeItTakesAStep) {
+  data_fragments_ = 1;
+  Start(9);
+  values_ = 500;
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::JoinWorkers, "s", "g")));
+  for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+  const auto new_worker = [] {
+    User::ReaderPtr worker = User::OpenReader("s");
+    worker->role = wire::ReaderRole::kWorker;
+    return worker;
+  };
+  const User::ReaderPtr earlier = new_worker();
+  user().Release(Must(Next(earlier)));
+  world().RunFor(2s);
+  const Nodes gone = SomeVoters(3);
+  PowerOff(gone);
+  Must(GoOnWithout(gone));
+
+  for (const User::ReaderPtr& worker : {new_worker(), earlier, new_worker()}) {
+    EXPECT_TRUE(FailsWith(Hear(worker), Code::kDataLost, "in doubt"));
+    const User::StepPtr taken = Must(Hear(worker));
+    EXPECT_EQ(taken->delivery, 2);  // The lost voters may have known of one.
+    user().Release(taken);
+    user().Release(Must(Hear(worker)));
+  }
+  Must(user().Wait(user().Start(User::kPatience, &client::Session::ForgetStreams)));
+  EXPECT_TRUE(Ok(Hear(new_worker())));
+}
+
 TEST_P(GoneTest, VotersThatWereOnlyCutOffStopAndTheirClientsAreTold) {
   StartWithSmallSteps(9);
   const Nodes gone = SomeVoters(3);

@@ -124,20 +124,26 @@ TEST_P(LostStepsTest, TheyAreRebuiltOnceEnoughOfThemTurnsUp) {
 class MovedFilesTest : public LostStepsTest {
  protected:
   // Under running nodes, until a reader has missed them and for `span` more.
-  Steps MoveAwayAndBack(Duration span) {
+  Steps MoveAway(Duration span) {
     Steps evicted = StartWithBacklog(5);
     world().RunFor(3s);
-    std::map<NodeId, FakeDirectory> moved;
+    moved_.clear();
     for (const NodeId node : {3, 4}) {
-      moved.emplace(node, machine(node).disk.flash);
+      moved_.emplace(node, machine(node).disk.flash);
       machine(node).disk.flash.files().clear();
     }
     const auto is_lost = [&](Step step) -> bool { return FailsWith(Read(step), Code::kDataLost); };
     EXPECT_TRUE(std::ranges::any_of(evicted, is_lost));
     world().RunFor(span);
-    for (auto& [node, flash] : moved) machine(node).disk.flash.files().merge(flash.files());
     return evicted;
   }
+  Steps MoveAwayAndBack(Duration span) {
+    Steps evicted = MoveAway(span);
+    for (auto& [node, flash] : moved_) machine(node).disk.flash.files().merge(flash.files());
+    return evicted;
+  }
+
+  std::map<NodeId, FakeDirectory> moved_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MovedFilesTest, testing::Range<std::uint64_t>(1, 4));
@@ -150,6 +156,26 @@ TEST_P(MovedFilesTest, TheVeryNextGetFindsThemBack) {
 
 TEST_P(MovedFilesTest, TheyProtectAgainThoughNobodyReads) {
   const Steps evicted = MoveAwayAndBack(30s);
+  world().RunFor(30s);
+  ExpectProtected(evicted);
+}
+
+TEST_P(MovedFilesTest, TheyMayHaveTheirFullLengthLongBeforeTheirBytes) {
+  const Steps evicted = MoveAway(10s);
+  for (auto& [node, flash] : moved_) {
+    for (const auto& [name, contents] : flash.files()) {
+      auto& copy = machine(node).disk.flash.files()[name] = contents;
+      std::ranges::fill(std::span(copy).subspan(copy.size() / 2), std::byte{0});
+    }
+  }
+  world().RunFor(10s);
+  for (auto& [node, flash] : moved_) {
+    auto& files = machine(node).disk.flash.files();
+    for (const auto& [name, contents] : flash.files()) {
+      ASSERT_TRUE(files.contains(name)) << name;
+      files.at(name) = contents;
+    }
+  }
   world().RunFor(30s);
   ExpectProtected(evicted);
 }
