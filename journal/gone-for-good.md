@@ -55,7 +55,8 @@ Clusters of 7 to 9 unoptimised nodes ran on a busy machine, in network namespace
 | Consent on both sides, one of which had a quorum | That side was fenced all the same |
 | Consent in two minorities | Both serve and stay apart, and each one's status and log name the other |
 | The command killed after the salvage, then the voters wake | They rejoin, and all steps stay in doubt |
-| Consent twice, a second loss before the rewind, two racks of four, a reboot of all with steps on flash, export and import | Every whole step was read right, after the news |
+| Consent twice, a second loss before the rewind, two racks of four, a reboot of all with steps on flash | Every whole step that was read was right, and came after the news |
+| Export, and import into a new cluster | `Next` tells, but an observer or an open by number does not. Open, as `test_import_drops_doubt` |
 | A running writer and reader | Of 51 waiting steps the reader lost just the 7 that the command named |
 | Three workers of one group | **Only the first was told.** Now each is, before it takes a step. Failing afterwards, as an open by number does, would use up a delivery |
 
