@@ -22,6 +22,7 @@ at the rate that keeps the queue at 1.8 ms, or 0.6 ms beside puts. Reads wait in
 3. The rate grows faster for a host that meets no queue, so a slow host does not set the pace for a fast one.
 4. It also grows faster where the line is long. Behind a shared uplink, the node with the slowest pace otherwise holds all readers up while the link idles.
 5. It never goes below 0.6 of the survey. A queue that outlasts such a cut is not the node's, and the pace is lifted for up to 8 s.
+6. A host that is new, or back after a pause of 0.1 s, ends the pace and starts a survey. That happens at most ten times a second, and never while puts go first.
 
 ## Figures
 
@@ -47,10 +48,51 @@ The readers caught up in 1.01 to 1.07 times what the links allow. The last row c
 The first design cost short reads an eighth. A trace showed that the surveys of nodes behind one uplink differed by a half, and that the queue then stood at 0.4 ms for 80 ms while the
 slowest pace crept up. My guess that growth should simply be quick was wrong too: it overshoots, and the puts pay.
 
+## On a quiet machine
+
+Three alternate runs of a commit before the pace (ddf0a710) and of the pace without rule 6, on 32 idle cores, with the classes of `bench/catch_up.py` and no host lost.
+Each run gave two stalls, and the median of five or nine calm reads. The figures are medians and ranges, in ms. Other changes lie between the two commits too.
+
+| | Before | With the pace |
+|---|---|---|
+| Uplink, 12 reader hosts: the stall (calm: 202) | 774 (709 to 910), 3.8 times | 258 (222 to 382), 1.27 times |
+| The backlog | 2,279 (2,273 to 2,288) | 2,275 (2,268 to 2,287) |
+| A calm read | 164.7 (164.3 to 165.5) | 171.8 (171.3 to 186.3), 4.3% more |
+| Uplink, 2 hosts: a calm read | 164.8 (164.7 to 165.5) | 171.6 (170.8 to 173.5), 4.1% more |
+| Own link, 2 hosts: the stall (calm: 154) | 296 (279 to 306), 1.9 times | 187 (172 to 192), 1.21 times |
+| The backlog | 1,782 (1,769 to 1,799) | 1,749 (1,744 to 1,762) |
+| A calm read | 131.5 (127.8 to 134.3) | 133.5 (129.7 to 135.4) |
+| A lone host (`--reader-hosts 1 --node-mbit 5000`): a calm read | 115.0 (113.9 to 117.8) | 114.9 (114.0 to 116.5) |
+
+So the gain holds, though one of the uplink's six stalls was 1.9 times the calm one. Short reads that fill an uplink miss the goal of 3%. A lone host loses nothing.
+
+## A slow host set the pace for a fast one
+
+Rule 3 served a fast host that reads all the time. One that read now and then met the pace of a slow host's own link, and had finished before the rate had grown.
+Beside a reader on 1 Gbit/s, its get of 64 MiB took 160 to 250 ms, against 80 to 140 with no pace (a loaded machine). With the node's half of rule 6 it took 80 to 160.
+In the simulator a get of 8 ms took 38 to 93 ms beside a host of 40 or 120 MiB/s.
+
+| Tried, in the simulator | That get, ms |
+|---|---|
+| A report older than 0.1 s lifts a pace that is 0.2 s old | 8 to 71: the turn that was booked still held the line |
+| And a lifted pace frees that turn | 8 to 64: a slow host's pace is often younger |
+| Such reports lift any pace, once in 0.2 s | 8 to 70: the slow host's own reports use that up |
+| Only reports older than 0.2 s | 8 to 15 after a pause of 0.4 s, but up to 161 after 0.15 s |
+| **Once in 0.1 s** | 8 to 15, if the host has a report for each node |
+
+A host had none for a node that it had barely used. So any reply now earns the next large request a report, even an empty one.
+The stall has not been timed on a quiet machine with rule 6. Where so many hosts read that each pauses for 0.1 s, the rule can leave a quarter of the time unpaced.
+
+## Other attacks
+
+- Reports of the longest queue, of none, from the future or at random leave an honest reader over 80% of its link. They can switch the pace off while they last.
+- Nodes built with ThreadSanitizer ran a small `bench/never_quiet.py --beyond-host` on 30 Mbit/s for 90 s, before rule 6. Readers were stopped and killed, the model was rewound and a node was wiped.
+  There was no report, no hang and no wrong value.
+
 ## What is left
 
 - With a host lost the stall is 1.5 to 2.5, against a goal of 1.5. The cause was not traced. Rebuilds come in bursts, and the first design, which started lower, did better.
-- A read of 0.15 s that fills a shared uplink, or a lone host's own link, is 2 to 4% slower.
+- A read of 0.15 s that fills a shared uplink is 4% slower.
 - A queue that moves from node to node within tens of milliseconds outruns the pace, whose survey then overrates the link. In the simulator, twelve readers' gets of 3 MiB do that.
   A small put beside them takes 13.5 ms with no pace. With one it takes 7.7 ms if they are on two hosts, and 11 to 12.5 at every setting tried if they are on twelve. I had hoped for 5.
 - While puts fill a shared uplink without pause, two reader hosts got only 40% of it the other way, with or without a pace.

@@ -81,6 +81,7 @@ std::deque<Outlet::Read>& Outlet::NextLine() {
 }
 
 Duration Outlet::UntilItsTurn() {
+  if (!pace_.binds()) return {};
   if (!turn_) {
     const Read& next = NextLine().front();
     if (next.alive.expired()) return {};
@@ -118,7 +119,7 @@ void Outlet::ServeLater() {
   if (empty() || std::exchange(due_, true)) return;
   const auto serve = lifetime_.Guard([this] { Serve(); });
   if (!LinkHasRoom()) return loop_.After(adapted_at_ + kLookPeriod - loop_.Now(), serve);
-  const Duration wait = UntilItsTurn();
+  const Duration wait = std::min(UntilItsTurn(), kLookPeriod);  // The pace may be lifted meanwhile.
   wait > 0s ? loop_.After(wait, serve) : loop_.Post(serve);
 }
 

@@ -17,6 +17,8 @@ constexpr int kLeastReports = 4;
 constexpr Duration kMemory = 100ms;
 // So does holding nothing back for this long.
 constexpr Duration kLongestSlack = 1s;
+// Hosts that come and go cause no more than one survey in this time.
+constexpr Duration kLeastTerm = 100ms;
 
 // The pace would take up the queue's excess in this time, or in so many lags if that is longer.
 constexpr Duration kLeastResponse = 15ms;
@@ -64,7 +66,13 @@ Instant Pace::Book(std::uint64_t bytes, Instant asked_at, Instant now) {
 void Pace::NoteReport(const wire::WayBack& report, bool puts_go_first, Instant now) {
   const Duration age = (wire::ClockMicros(now) - report.clock_us) * 1us;
   const std::scoped_lock lock(mutex_);
-  if (age > kMemory || now - age <= news_of_) return;
+  if (age > kMemory) {
+    // Its host is new or back after a pause, and may be far faster than those that set the pace.
+    if (puts_go_first || now - welcomed_at_ < kLeastTerm) return;
+    welcomed_at_ = now;
+    return Lift(now);
+  }
+  if (now - age <= news_of_) return;
   const Duration step = now - age - std::exchange(news_of_, now - age);
   lag_ += (age - lag_) / kLagMemory;
   if (step > kMemory || (binds() && now - held_at_ > kLongestSlack)) Lift(now);

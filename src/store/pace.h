@@ -45,6 +45,7 @@ class Pace {
   Duration lag_{};   // The usual age of a report.
   Duration line_{};  // The usual wait of a read.
   Survey survey_;
+  Instant welcomed_at_;  // A survey was last begun for a host that had paused.
   // In bytes a second: what the survey found, what the link is thought to carry, and the pace.
   double free_rate_ = 0;
   double link_rate_ = 0;

@@ -440,6 +440,7 @@ std::optional<Delay> Board::NoteAnswered(Traffic traffic, NodeId node, const Rep
   SharedNode& shared = memory_.nodes[node % kMaxNodes];
   shared.silent_since.store({}, kRelaxed);
   if (reply.first_trip) shared.path.NoteAtMost(*reply.first_trip);
+  if (!reply.from_this_host) shared.path.NoteReply();
   const std::optional<RoundTrip>& trip = reply.round_trip;
   if (!trip) return std::nullopt;
   const Legs legs = shared.path.Note(*trip, loop_.Now());

@@ -44,13 +44,18 @@ void NodePath::NoteWayBack(const RoundTrip& trip, Duration queued) {
   const int longer = clock_us / 1000 != last.clock_us / 1000 ? 1 : 0;
   const int clear_run = queued < kLeastQueue ? std::min(last.clear_run + longer, UINT8_MAX) : 0;
   news_.store(
-      {clock_us, static_cast<std::uint16_t>(queued / 1us), static_cast<std::uint8_t>(clear_run), 1},
+      {clock_us, static_cast<std::uint16_t>(queued / 1us), static_cast<std::uint8_t>(clear_run), 0},
       std::memory_order_relaxed);
+}
+
+void NodePath::NoteReply() {
+  News news = news_.load(std::memory_order_relaxed);
+  if (std::exchange(news.told, 0) != 0) news_.store(news, std::memory_order_relaxed);
 }
 
 std::optional<wire::WayBack> NodePath::TakeWayBack() {
   News news = news_.load(std::memory_order_relaxed);
-  if (std::exchange(news.untold, 0) == 0) return std::nullopt;
+  if (std::exchange(news.told, 1) != 0) return std::nullopt;
   news_.store(news, std::memory_order_relaxed);
   return wire::WayBack{news.clock_us, news.queued_us, news.clear_run};
 }

@@ -22,13 +22,15 @@ class NodePath {
   // The node is told of the latest, once, so that it can keep that queue short: see store::Pace.
   void NoteWayBack(const RoundTrip& trip, Duration queued);
   [[nodiscard]] std::optional<wire::WayBack> TakeWayBack();
+  // A host's first request after a pause has a report, however old or empty, which shows the pause.
+  void NoteReply();
 
  private:
   struct alignas(std::uint64_t) News {
     std::uint32_t clock_us;
     std::uint16_t queued_us;
     std::uint8_t clear_run;
-    std::uint8_t untold;
+    std::uint8_t told;
   };
   static_assert(std::atomic<News>::is_always_lock_free);
 

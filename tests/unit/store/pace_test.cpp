@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <functional>
+#include <random>
 
 namespace sluice::store {
 namespace {
@@ -16,6 +18,7 @@ class Path {
   Duration lag = 1ms;
   Duration foreign{};      // A queue that others keep.
   Duration window = 20ms;  // The readers' budgets allow no longer a queue of its own.
+  std::function<wire::WayBack(Instant)> nonsense;  // Another reader reports it every millisecond.
 
   struct Figures {
     double busy = 0;    // The link's share of the time.
@@ -28,6 +31,9 @@ class Path {
     for (const Instant end = now_ + time; now_ < end; now_ += 20us) {
       for (; !reports_.empty() && reports_.front().first <= now_; reports_.pop_front()) {
         pace.NoteReport(reports_.front().second, /*puts_go_first=*/false, now_);
+      }
+      if (nonsense && now_.time_since_epoch() % 1ms < 20us) {
+        pace.NoteReport(nonsense(now_), /*puts_go_first=*/false, now_);
       }
       while (drained_at_ < now_ + window) {
         if (!turn_) turn_ = pace.Book(kReplyBytes, now_ - window, now_);
@@ -96,6 +102,35 @@ TEST(Pace, GivesUpOnAQueueThatIsNotOfItsMaking) {
     path.foreign = foreign;
     EXPECT_GT(path.RunFor(5s).busy, 0.8) << foreign / 1ms;
     EXPECT_GT(path.RunFor(15s).busy, 0.97) << foreign / 1ms;
+  }
+}
+
+TEST(Pace, AReaderThatReportsNonsenseCannotStarveTheOthers) {
+  std::mt19937 random(1);
+  const std::function<wire::WayBack(Instant)> kinds[] = {
+      [](Instant now) {
+        return wire::WayBack{wire::ClockMicros(now), UINT16_MAX, 0};
+      },
+      [](Instant now) {
+        return wire::WayBack{wire::ClockMicros(now), 0, UINT8_MAX};
+      },
+      [](Instant now) {
+        return wire::WayBack{wire::ClockMicros(now + 1s), UINT16_MAX, 0};
+      },
+      [&](Instant now) {
+        return wire::WayBack{wire::ClockMicros(now - random() % 2000 * 1us),
+                             static_cast<std::uint16_t>(random()),
+                             static_cast<std::uint8_t>(random())};
+      }};
+  for (const auto& kind : kinds) {
+    Path path;
+    path.nonsense = kind;
+    EXPECT_GT(path.RunFor(3s).busy, 0.8);
+    path.nonsense = {};
+    path.RunFor(9s);
+    const Path::Figures figures = path.RunFor(1s);
+    EXPECT_GT(figures.busy, 0.97);
+    EXPECT_LT(figures.queued / 1us, 4000);
   }
 }
 

@@ -84,6 +84,16 @@ class Site {
   void StartReaders() {
     for (std::size_t rank = 0; rank < kReaders; ++rank) Read(rank);
   }
+  void StartReader(std::size_t rank) { Read(rank); }
+  Duration TimeOfOneGet(std::size_t rank) {
+    const Instant began = rig.world().Now();
+    Bytes got(kShareBytes);
+    EXPECT_TRUE(rig.Await<void>([&](auto done) {
+      return readers_[rank].client.path->Get(GetOf(backlog_[rank], got), done);
+    }));
+    EXPECT_EQ(DigestOf(got), digest_);
+    return rig.world().Now() - began;
+  }
   void KillReader(std::size_t rank) {
     readers_[rank].client.process.Kill();
     readers_[rank].transfer.reset();
@@ -182,7 +192,7 @@ TEST(PutsFirst, ANodesCardIsBusyAndItsQueueShortHoweverManyHostsRead) {
 }
 
 // With no pace, the readers get three quarters of the links, and a small put takes 13 ms.
-TEST(PutsFirst, AQueueBeyondTheNodesHostIsShortenedAtNoCostToReaders) {
+TEST(PutsFirst, AQueueBeyondTheNodesHostIsShortenedAtLittleCostToReaders) {
   Site site({.beyond_host = true});
   site.StartReaders();
   site.rig.world().RunFor(300ms);
@@ -197,6 +207,20 @@ TEST(PutsFirst, ASlowHostDoesNotSetThePaceForAFastOne) {
   site.StartReaders();
   site.rig.world().RunFor(300ms);
   EXPECT_GT(site.ReadRateFor(700ms), 0.9 * 420 * kMiB);
+}
+
+// The slow host has set the pace long before each of these gets.
+TEST(PutsFirst, NorForAFastOneThatReadsOnlyNowAndThen) {
+  for (const std::uint64_t slow : {40 * kMiB, 120 * kMiB}) {
+    Site site({.reader_hosts = 2, .rank_bytes_per_s = 400 * kMiB});
+    site.rig.world().network().SetLink("reader1", Layout().LinkOf(slow));
+    const Duration alone = site.TimeOfOneGet(0);
+    for (std::size_t rank = 1; rank < kReaders; rank += 2) site.StartReader(rank);
+    for (const Duration pause : {400ms, 150ms, 150ms, 400ms}) {
+      site.rig.world().RunFor(pause);
+      EXPECT_LT(site.TimeOfOneGet(0) * 1.0 / alone, 2) << slow / kMiB;
+    }
+  }
 }
 
 TEST(PutsFirst, AGroupThatCatchesUpDoesNotHoldUpItsHostsOtherReaders) {
