@@ -21,6 +21,8 @@ But the analysis took 0.4 to 1.1 s for a get that took the viewers 0.1 s, and 0.
 The coupled models' fields are small, and so passed the queue before too. Their puts are slower now, presumably because the other model puts more.
 The second run also had other settings of [the pace](queues-beyond-the-host.md).
 
+The first simulator test passed with the old order too, since its readers' link had no limit. With one, the later group gets 9 steps and the older 10. In the old order they get 1 and 18.
+
 ## What is left
 
 - A wiped node was repaired in 13 to 22 s under this load, and in 2.6 and 4.7 s with none. The loaded cluster held more steps, by an amount that was not recorded.

@@ -69,7 +69,7 @@ So the gain holds, though one of the uplink's six stalls was 1.9 times the calm 
 ## A slow host set the pace for a fast one
 
 Rule 3 served a fast host that reads all the time. One that read now and then met the pace of a slow host's own link, and had finished before the rate had grown.
-Beside a reader on 1 Gbit/s, its get of 64 MiB took 160 to 250 ms, against 80 to 140 with no pace (a loaded machine). With the node's half of rule 6 it took 80 to 160.
+Beside a reader on 1 Gbit/s, its get of 64 MiB took 160 to 250 ms, against 80 to 140 with no pace (a loaded machine). With a first form of rule 6, in the node alone, it took 80 to 160.
 In the simulator a get of 8 ms took 38 to 93 ms beside a host of 40 or 120 MiB/s.
 
 | Tried, in the simulator | That get, ms |
@@ -86,7 +86,8 @@ The stall has not been timed on a quiet machine with rule 6. Where so many hosts
 ## Other attacks
 
 - Reports of the longest queue, of none, from the future or at random leave an honest reader over 80% of its link. They can switch the pace off while they last.
-- Nodes built with ThreadSanitizer ran a small `bench/never_quiet.py --beyond-host` on 30 Mbit/s for 90 s, before rule 6. Readers were stopped and killed, the model was rewound and a node was wiped.
+- With the pace switched off, the simulator's test of a queue beyond the host fails: 13.1 ms against its limit of 9.
+- Nodes built with ThreadSanitizer ran a small `bench/never_quiet.py --beyond-host` on 30 Mbit/s for one round of its troubles, before rule 6. Readers were stopped and killed, the model was rewound and a node was wiped.
   There was no report, no hang and no wrong value.
 
 ## What is left

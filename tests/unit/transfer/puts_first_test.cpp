@@ -227,7 +227,8 @@ TEST(PutsFirst, AGroupThatCatchesUpDoesNotHoldUpItsHostsOtherReaders) {
   Rig rig({.nodes = kSiteNodes,
            .policy = {},
            .arena_bytes = 32 * kMiB,
-           .link = {.bytes_per_s = 200 * kMiB}});
+           .link = Layout().LinkOf(200 * kMiB)});
+  rig.world().network().SetLink("readers", Layout().LinkOf(200 * kMiB));
   const Bytes bytes = rig.RandomBytes(2 * kMiB);
   struct Reader {
     Rig::Client client;
@@ -250,7 +251,7 @@ TEST(PutsFirst, AGroupThatCatchesUpDoesNotHoldUpItsHostsOtherReaders) {
         rig.Await<StoredPut>([&](auto done) { return rig.path().Put(put, done); });
     ASSERT_TRUE(stored);
     for (int rank = 0; rank < ranks; ++rank) {
-      Reader& reader = readers.emplace_back(rig.NewClient(), Bytes(bytes.size()));
+      Reader& reader = readers.emplace_back(rig.NewClient("readers"), Bytes(bytes.size()));
       GetJob job = GetOf(stored->placement, reader.got);
       job.generation = step;
       job.errand = std::make_shared<Errand>("ocean", group);
@@ -261,8 +262,8 @@ TEST(PutsFirst, AGroupThatCatchesUpDoesNotHoldUpItsHostsOtherReaders) {
   start("atmosphere", Generation{9}, 4);
   const int before = readers.front().steps;
   rig.world().RunFor(800ms);
-  EXPECT_GE(readers.back().steps, 8);
-  EXPECT_GE(readers.front().steps - before, 8);
+  EXPECT_GE(readers.back().steps, 6);  // An even share is 10, and the order of steps gives 1.
+  EXPECT_GE(readers.front().steps - before, 6);
 }
 
 TEST(PutsFirst, AFastCardIsKeptBusyToo) {
