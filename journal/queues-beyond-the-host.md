@@ -81,6 +81,8 @@ In the simulator a get of 8 ms took 38 to 93 ms beside a host of 40 or 120 MiB/s
 | **Once in 0.1 s** | 8 to 15, if the host has a report for each node |
 
 A host had none for a node that it had barely used. So any reply now earns the next large request a report, even an empty one.
+A survey that has found no queue is left alone. To restart those too made the small put of the simulator's test take 10.3 ms, and not 6.4.
+That test's start is its hardest: seven others gave 3.5 to 4.8 ms, and 11.5 to 14.1 with no pace. The readers got 74 to 77% of the links, and 73 to 76% with none.
 The stall has not been timed on a quiet machine with rule 6. Where so many hosts read that each pauses for 0.1 s, the rule can leave a quarter of the time unpaced.
 
 ## Other attacks

@@ -68,7 +68,8 @@ void Pace::NoteReport(const wire::WayBack& report, bool puts_go_first, Instant n
   const std::scoped_lock lock(mutex_);
   if (age > kMemory) {
     // Its host is new or back after a pause, and may be far faster than those that set the pace.
-    if (puts_go_first || now - welcomed_at_ < kLeastTerm) return;
+    const bool in_its_way = binds() || survey_.excess > 0s;
+    if (!in_its_way || puts_go_first || now - welcomed_at_ < kLeastTerm) return;
     welcomed_at_ = now;
     return Lift(now);
   }
