@@ -165,3 +165,10 @@ tests that acted just after the founding: `protected` and the first put wait for
 | A Slurm job never exported after its warning, in 1 of 12 runs under load | Bash's `wait` jumps out of its handler when a trapped signal comes. If `waitpid` had just returned a child, bash never learns of that child's end, and the next `wait` hangs. A small script hung 186 times of 200 on one core, and never once it polled with `kill -0` | The manual's, and it would have lost the steps at the time limit |
 
 The run that led there had kept no output of `slurm.jobs`, so that it met this hang is inferred. In the same 12 runs, one test with MPI ranks took 269 s, where a wait gave up after 180. Waits there now last 600 s. CI now ends with the causes of all its failures.
+
+One more round of the 1,502 tests on real processes, at a load average of 100 to 300, failed none by chance. A later run at a load of 150 failed two:
+
+| Failure | Cause | Whose fault |
+|---|---|---|
+| `history.commands`, under ThreadSanitizer | A put from a pipe timed out in an outage. It rightly said to repeat it with the same bytes, which the script took for a final error. It now repeats | The check's |
+| `list_check_loses_live_rank` | Its put of a mesh of 80 million cells passed the default timeout. The whole test takes 12 s at a load of 60. It now runs alone, with the same limits | Taken for the load's |

@@ -115,3 +115,32 @@ Packets, still. A host's 28 MB would fit in 500 of them, and its get takes 16,00
 ## After one voice for a host
 
 Idle ranks now share their pings, and idle links are seldom probed. Does that cut a host's packets at full size, and does the tail go with them? Only the same 224 machines can tell.
+
+The new build is 7eb30100, which also paces replies, and the old one is ddf0a710. **The limit** on these machines was 2.3 s: the bare put took 1.24, 1.06 and 1.11 s, and the bare get 1.89, 1.19 and 1.68 s. They were slower than the last ones, and the least idle staging machine had over half of its time stolen.
+
+| Runs of 2,048 cells, 4 steps, in the order run | New | New again | Old |
+|---|---|---|---|
+| Whole step, s | 14.2, 14.2, 9.8, 9.7 | 12.8, 12.9, 8.4, 9.9 | 15.4, 23.6, 17.1, 14.0 |
+| **Put:** half of the hosts were done after, s | 1.9, 2.2, 1.8, 1.6 | 2.1, 2.0, 1.5, 1.5 | 1.6, 1.9, 1.3, 1.6 |
+| 90% of them | 2.4, 2.7, 1.9, 1.7 | 2.4, 2.5, 1.8, 2.0 | 1.7, 2.6, 1.6, 1.9 |
+| The last | 4.4, 5.7, 3.5, 3.0 | 4.3, 7.1, 3.3, 4.4 | 6.5, 5.5, 4.0, 5.2 |
+| One put: the median; the slowest 1%, s | 1.1; 2.4 | 0.9; 2.6 | 0.8; 2.9 |
+| Its time went to room; the host's queue; the nodes; the commit | 4%; 54%; 11%; 29% | 3%; 63%; 13%; 18% | 4%; 60%; 15%; 16% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 20%; 37%; 18%; 24% | 21%; 37%; 17%; 25% | 22%; 41%; 20%; 18% |
+| Staging machines, likewise | 12%; 34%; 18%; 36% | 12%; 34%; 19%; 35% | 13%; 38%; 13%; 36% |
+| A staging machine's packets a second, after the 90% | 6,500 | 6,500 | 18,500 |
+| **Get:** half of the hosts were done after, s | 8.9, 6.4, 5.3, 5.0 | 4.6, 4.8, 4.6, 3.8 | 3.9, 5.7, 3.3, 5.4 |
+| 90% of them | 9.3, 7.4, 5.9, 5.3 | 5.0, 5.5, 5.0, 4.1 | 4.2, 6.8, 3.8, 6.2 |
+| The last | 9.9, 8.7, 6.4, 6.7 | 8.7, 5.9, 5.1, 5.7 | 8.9, 18.2, 13.2, 8.8 |
+| One get: the median; the slowest 1%, s | 3.6; 8.9 | 2.8; 5.2 | 2.6; 7.1 |
+| Its time went to the plan; the host's queue; the nodes | 1%; 40%; 59% | 1%; 51%; 48% | 1%; 55%; 44% |
+| Rank hosts, up to the 90% | 21%; 32%; 16%; 31% | 21%; 33%; 15%; 31% | 21%; 37%; 19%; 23% |
+| Staging machines, likewise | 8%; 28%; 17%; 47% | 9%; 30%; 20%; 40% | 10%; 34%; 16%; 40% |
+| A staging machine's packets a second, after the 90% | 5,900 | 8,400 | 16,700 |
+
+- **The gets' tail has mostly gone.** From the 90% to the last host took 0.1 to 3.6 s, where it took 2.5 to 11.5. Staging machines move a third to a half of the packets meanwhile.
+- **The puts' tail has not,** and it is the stall: 1.3 to 4.6 s, against 2.4 to 4.8. The same few hosts are last with either build, and the last tenth had a third of their time stolen.
+- **A typical host is no faster, and may be slower.** Its put took about a seventh longer, and in the first run its get did too. That run was again the first after the machines had started. One run of the old build cannot settle it, nor part the pings' gain from the pacing's.
+- A step is 3.7 to 6.2 times the limit, where the aim is 2.
+
+What stands in the way is a typical host's get, which still takes some 18,000 packets for 28 MB. Larger loads for a carrier have not been tried.

@@ -32,6 +32,7 @@ MESSAGES = {
     "invalid_argument": r"\bnot declared\b",
     "aborted": r"\baborted\b",
     "already_freed": r"\balready released\b",
+    "unavailable": r"repeat the put only with the same bytes",  # As a script here always does.
 }
 
 

@@ -59,6 +59,7 @@ set_tests_properties(
 set_tests_properties(
   HeavyMemory.AcknowledgedBytesFillTwoThirdsOfNineNodes
   bugs.clients.busy_link_hides_backpressure
+  bugs.clients.list_check_loses_live_rank
   bugs.clients.short_put_misses_backpressure
   bugs.flash.no_room_to_repair_large_steps
   bugs.sites.crossing_boxes_stall_every_node
