@@ -178,3 +178,5 @@ tried. A synced file is stood for by less than it needs: its bytes cross the lin
 
 At 5 Gbit/s even the bare bytes took 1.6 times the link's time, and the own put was no faster than at 1 Gbit/s. So those rows
 show a machine that was short of cores, and need a quiet one.
+
+A second reading found that a whole first record was withheld if a signal's handler closed the file and left by `_exit`, since it might have lacked variables that were still to be defined. Nothing runs after `_exit`, so such a record is now delivered at the close.

@@ -334,6 +334,7 @@ HALF = """
 #include <csignal>
 #include <cstdlib>
 #include <string>
+#include <unistd.h>
 int file, dims[2], u, code;
 struct Closer { ~Closer() { nc_close(file); } };
 int main(int, char** words) try {
@@ -344,7 +345,7 @@ int main(int, char** words) try {
   nc_def_dim(file, "x", 2, &dims[1]);
   nc_def_var(file, "u", NC_INT, 2, dims, &u);
   nc_enddef(file);
-  for (int i = 0; i < 3; ++i) {
+  for (int i = 0; i < (how == "whole" ? 2 : 3); ++i) {
     const size_t at[] = {size_t(i / 2), size_t(i % 2)};
     nc_put_var1_int(file, u, at, &i);
   }
@@ -352,6 +353,7 @@ int main(int, char** words) try {
   if (how == "atexit") atexit([] { nc_close(file); });
   if (how == "exception") { Closer closer; throw 0; }
   if (how == "signal") { signal(SIGTERM, [](int) { nc_close(file); exit(code); }); raise(SIGTERM); }
+  if (how == "whole") { signal(SIGTERM, [](int) { nc_close(file); _exit(0); }); raise(SIGTERM); }
   return code;
 } catch (int) {
   return code;
@@ -370,6 +372,13 @@ def test_a_compiled_program_that_closes_half_a_record(client: sluice.Client, how
     client.rewind(stream_of(), 0)
     launch([program, how, 0])
     assert series(client, "u") == [0, 2]
+
+
+def test_a_handler_that_closes_a_whole_record_and_leaves_at_once(client: sluice.Client) -> None:
+    Path("half.cpp").write_text(HALF)
+    run("c++", "-O2", "half.cpp", "-o", "half", "-lnetcdf")
+    launch([Path("half").resolve(), "whole", 0])
+    assert series(client, "u") == [0]
 
 
 @pytest.mark.parametrize("is_whole", [True, False])

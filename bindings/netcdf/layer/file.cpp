@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "layer/unwinding.h"
+
 namespace sluice::netcdf {
 namespace {
 
@@ -469,7 +471,9 @@ Status File::Sync() {
 Status File::Close(bool thread_may_be_failing) {
   may_be_failing_ = place_.process().MayBeFailing(thread_may_be_failing);
   if (shares_) may_be_failing_ = shares_->team().FirstThat(may_be_failing_).has_value();
-  may_lack_variables_ = may_be_failing_ && (shares_ || !place_.was_opened_in_failure());
+  // A handler often ends by `_exit`, after which nothing could deliver a whole record.
+  may_lack_variables_ =
+      may_be_failing_ && (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
   return Save(Occasion::kClose).map([&] {
     TellWhatIsUnsent();
     place_.Tell(kOpen, Weight::kNone);

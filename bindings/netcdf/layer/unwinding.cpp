@@ -66,27 +66,35 @@ bool HasExceptionUnderWay() {
   return uncaught != nullptr && uncaught() > 0;
 }
 
+struct Callers {
+  bool exit = false;
+  bool signal = false;
+};
+
 // A handler that was given to `atexit` after the layer's own runs before that one.
-bool IsInExitOrSignal() {
+Callers FindCallers() {
   static const auto kExit =
       reinterpret_cast<std::uintptr_t>(::dlsym(::dlopen(LIBC_SO, RTLD_LAZY | RTLD_NOLOAD), "exit"));
-  bool is_found = false;
+  Callers callers;
   _Unwind_Backtrace(
-      [](_Unwind_Context* frame, void* found) {
+      [](_Unwind_Context* frame, void* result) {
+        Callers& found = *static_cast<Callers*>(result);
         int was_interrupted = 0;
         _Unwind_GetIPInfo(frame, &was_interrupted);
-        if (was_interrupted == 0 && _Unwind_GetRegionStart(frame) != kExit) return _URC_NO_REASON;
-        *static_cast<bool*>(found) = true;
-        return _URC_END_OF_STACK;
+        found = {.exit = _Unwind_GetRegionStart(frame) == kExit, .signal = was_interrupted != 0};
+        return found.exit || found.signal ? _URC_END_OF_STACK : _URC_NO_REASON;
       },
-      &is_found);
-  return is_found;
+      &callers);
+  return callers;
 }
 
 }  // namespace
 
 bool ThreadMayBeFailing() {
-  return IsInExitOrSignal() || HasExceptionUnderWay() || PythonMayBeFailing();
+  const Callers callers = FindCallers();
+  return callers.exit || callers.signal || HasExceptionUnderWay() || PythonMayBeFailing();
 }
+
+bool IsInSignalHandler() { return FindCallers().signal; }
 
 }  // namespace sluice::netcdf

@@ -7,5 +7,6 @@ namespace sluice::netcdf {
 // under way. Also if Python has printed one that nobody caught, or is shutting down. It takes
 // Python's lock, so the caller must hold no other.
 [[nodiscard]] bool ThreadMayBeFailing();
+[[nodiscard]] bool IsInSignalHandler();
 
 }  // namespace sluice::netcdf

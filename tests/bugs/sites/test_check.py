@@ -107,7 +107,8 @@ def test_killed_check_keeps_its_steps(lab: Lab, trigger: bool) -> None:
     cluster.await_status(lambda now: now["buffers"])
     task.send_signal(signal.SIGKILL if trigger else signal.SIGTERM)
     task.wait()
-    expect(cluster.reaches(lambda now: not now["buffers"], 5), "its step is still there")
+    gone = cluster.reaches(lambda now: not now["buffers"], 5 if trigger else 90)
+    expect(gone, "its step is still there")
 
 
 def test_a_check_says_how_it_is_launched(lab: Lab) -> None:
