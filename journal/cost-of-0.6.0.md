@@ -93,3 +93,28 @@ and 227, 235 and 161 s in c6ac4820's, which had three times as many runs. It als
 | | c6ac4820, default | 0.127, 0.100, 0.203 | 7.0, 9.0, 4.3 | 14, 17, 7.9 | 18, 23, 21 |
 | | c6ac4820, ramps | 0.118, 0.112, 0.144 | 7.9, 7.7, 6.2 | 14, 14, 10 | 16, 33, 18 |
 | | c6ac4820, noise | 0.087, 0.192, 0.097 | 10.3, 4.6, 9.2 | 17, 8.6, 17 | 32, 21, 32 |
+
+## After one voice and paced replies
+
+Release builds of e7fda453 and an earlier commit ran in turn, the earlier first, three times, with no round to warm up. Each series had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else.
+
+### Against 0.5.0
+
+A turn was `sluice bench bench/workloads/NAME.json --json` for each workload. The cores waited 6.5 and 3.1 s for their host in the first two turns, and at most 1.3 s in the others. Every run verified.
+
+| Workload | Build | GB/s in each run | Median, against 0.5.0's | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|--:|---|---|---|
+| `bulk` | 0.5.0 | 8.05, 8.44, 8.46 | | 100, 99, 98 | 145, 113, 124 | 97, 79, 74 |
+| | e7fda453 | 8.55, 8.46, 9.85 | +1% | 100, 107, 91 | 130, 120, 106 | 73, 68, 63 |
+| `tiny` | 0.5.0 | 0.171, 0.201, 0.190 | | 5.2, 4.2, 4.6 | 10.8, 6.4, 9.4 | 11.8, 13.8, 13.5 |
+| | e7fda453 | 0.191, 0.191, 0.225 | +1% | 4.5, 4.5, 4.0 | 7.9, 7.0, 6.4 | 14.7, 13.1, 13.5 |
+| `lockstep` | 0.5.0 | 2.34, 2.20, 2.34 | | 8.2, 8.5, 8.1 | 12.6, 18.5, 12.2 | 38, 35, 36 |
+| | e7fda453 | 2.11, 2.21, 2.53 | -6% | 8.4, 8.1, 7.2 | 12.6, 14.3, 10.6 | 15, 19, 14 |
+| `ocean` | 0.5.0 | 3.83, 3.87, 3.93 | | 96, 95, 95 | 120, 125, 114 | 87, 89, 83 |
+| | e7fda453 | 3.58, 3.77, 4.53 | -3% | 104, 99, 82 | 132, 121, 108 | 79, 80, 67 |
+| `tidewater-one-machine` | 0.5.0 | 2.53, 2.81, 2.90 | | 729, 627, 575 | 915, 782, 705 | 4,773, 4,508, 4,322 |
+| | e7fda453 | 2.58, 2.80, 3.55 | 0% | 760, 701, 527 | 860, 796, 706 | 1,308, 1,219, 1,089 |
+
+At the medians, Tidewater stalls 12% longer, as it did at c6ac4820, and `lockstep` is 6% slower. Both lie within the runs' spread. The machine grew faster as the series went on,
+which favours the build that ran second, and the last turn was the fastest in every workload. The 9% that `bulk` had lost does not show.
+Tidewater's first stall is 1.72, 1.74 and 2.07 times its median, where the goal is 2.
