@@ -118,3 +118,61 @@ A turn was `sluice bench bench/workloads/NAME.json --json` for each workload. Th
 At the medians, Tidewater stalls 12% longer, as it did at c6ac4820, and `lockstep` is 6% slower. Both lie within the runs' spread. The machine grew faster as the series went on,
 which favours the build that ran second, and the last turn was the fastest in every workload. The 9% that `bulk` had lost does not show.
 Tidewater's first stall is 1.72, 1.74 and 2.07 times its median, where the goal is 2.
+
+### Small calls, against ddf0a710
+
+ddf0a710 has batches, but neither one voice nor paced replies. A turn was each commit's own `bench/calls.py`, and then the meshes below. The cores waited at most 1.1 s in a turn, and every value was right.
+Each figure is one run's median, in ms.
+
+| Way | Build | Stall | Nodes' CPU | A rank's CPU | Read |
+|---|---|---|---|---|---|
+| One call | ddf0a710 | 5.29, 6.48, 5.67 | 61, 57, 66 | 0.80, 0.77, 0.80 | 8.6, 10.3, 8.6 |
+| | e7fda453 | 5.30, 6.08, 5.76 | 59, 64, 59 | 0.64, 0.70, 0.68 | 8.4, 10.8, 10.3 |
+| A `start_put` for each | ddf0a710 | 16.0, 17.0, 14.8 | 88, 79, 87 | 5.4, 5.9, 5.6 | 8.7, 8.2, 8.9 |
+| | e7fda453 | 10.3, 10.0, 10.7 | 72, 76, 68 | 2.7, 2.9, 2.7 | 7.7, 8.6, 8.1 |
+| An `add` for each | ddf0a710 | 10.6, 9.8, 10.8 | 82, 81, 77 | 2.8, 3.0, 3.0 | 8.3, 8.9, 8.9 |
+| | e7fda453 | 9.5, 7.2, 7.0 | 73, 72, 70 | 1.3, 1.4, 1.3 | 8.4, 8.4, 8.3 |
+| A blocking put for each | ddf0a710 | 465, 487, 489 | 7,774, 8,163, 7,990 | 34, 34, 34 | 19, 19, 21 |
+| | e7fda453 | 464, 532, 468 | 7,760, 8,442, 7,855 | 33, 36, 34 | 18, 20, 19 |
+
+| Goal | Measured at e7fda453 | |
+|---|---|---|
+| Started puts cost at most 2 times one call | Stall 1.94, 1.64, 1.86; the nodes' CPU 1.22, 1.19, 1.16 | Met |
+| Adds cost at most 1.2 times one call | Stall 1.78, 1.18, 1.21; the nodes' CPU 1.24, 1.12, 1.19 | Narrowly missed in stall, at the median |
+| Blocking puts are 3 times as fast as in 0.5.0 | 468 ms, where 0.5.0 took [504 on another machine](batched-puts.md#on-a-quiet-machine) | Missed |
+
+The read after one call is 20% slower at the median, within the runs' spread. The reads after the other ways are no slower.
+
+### The mesh, against ddf0a710 and the bare step
+
+`bench/hosts.sh` ran `mesh-hosts`, with 1,024 producers and 256 readers, on links of 5 Gbit/s. The cap is `PACKETS_PER_S=45000`, and 64 nodes had `MEMORY=128MiB`. Every run verified.
+Eight hosts give each 128 producers, as the stall's goal assumes, and two give each 128 readers, as the get's does. The goals were set on a trial that had both at once, on ten hosts, which the script cannot lay out.
+
+In e7fda453's turns, `bare_step` followed each mesh on a fresh network of the same shape: `serve` on each node, and on each host
+`load --workload bench/workloads/mesh-hosts.json --steps 3 put,4,1,256,2,4,ready get,2,3,256,1,2,ready`. It came within 5% of what the links allow. Each figure is one run's median in ms, but for the worst get.
+
+| Hosts, nodes | Build | Stall | Get | Worst get | First get | Thousands of packets a step | Segments resent a step |
+|---|---|---|---|---|---|---|---|
+| 8, 32 | ddf0a710 | 107, 114, 111 | 170, 169, 168 | 176, 179, 176 | 270, 263, 255 | 95, 96, 95 | 166, 164, 170 |
+| | e7fda453 | 109, 107, 108 | 168, 167, 160 | 176, 175, 161 | 261, 265, 256 | 97, 97, 96 | 151, 148, 143 |
+| | Bare | 63, 63, 62 | 54, 54, 54 | | | | |
+| 8, 32, capped | ddf0a710 | 123, 114, 120 | 176, 171, 173 | 193, 179, 180 | 262, 260, 269 | 96, 96, 96 | 134, 145, 150 |
+| | e7fda453 | 119, 117, 118 | 170, 167, 173 | 176, 183, 206 | 271, 271, 255 | 96, 96, 96 | 134, 122, 195 |
+| | Bare | 63, 63, 63 | 55, 55, 55 | | | | |
+| 2, 32 | ddf0a710 | 296, 296, 296 | 278, 278, 260 | 1,232, 286, 269 | 368, 377, 365 | 85, 84, 85 | 2,074, 2,082, 2,296 |
+| | e7fda453 | 293, 295, 295 | 274, 276, 267 | 311, 333, 311 | 356, 368, 395 | 86, 86, 87 | 1,974, 1,949, 1,986 |
+| | Bare | 244, 244, 244 | 216, 216, 216 | | | | |
+| 2, 64, capped | ddf0a710 | 443, 442, 440 | 337, 346, 343 | 353, 360, 367 | 463, 464, 491 | 146, 144, 147 | 20,026, 19,043, 19,698 |
+| | e7fda453 | 443, 441, 438 | 370, 417, 413 | 413, 1,081, 422 | 486, 458, 468 | 151, 153, 149 | 20,162, 20,424, 19,890 |
+| | Bare | 246, 246, 246 | 218, 219, 218 | | | | |
+
+| e7fda453 over the bare step, at the medians | Stall | Goal | Get | Goal |
+|---|--:|---|--:|---|
+| 8 hosts, 32 nodes | 1.71 | 1.25, missed | 3.09 | 1.3, missed |
+| The same, capped | 1.87 | 1.25, missed | 3.09 | 1.4, missed |
+| 2 hosts, 32 nodes | 1.21 | 1.25, met | 1.27 | 1.3, met |
+| 2 hosts, 64 nodes, capped | 1.79 | 1.25, missed | 1.89 | 1.4, missed |
+
+**With 64 nodes and the cap, gets take 20% longer than at ddf0a710,** and every run was slower than every earlier one. The cause was not traced. The other medians of stall and get moved by under 3%.
+The goals are met only where two uncapped links are the limit. With eight hosts [the 32 cores were the limit of the stall](combined-puts.md#why-it-loses) before, and presumably still are.
+Each build had one get of over a second.
