@@ -176,7 +176,7 @@ In e7fda453's turns, `bare_step` followed each mesh on a fresh network of the sa
 | 2 hosts, 32 nodes | 1.21 | 1.25, met | 1.27 | 1.3, met |
 | 2 hosts, 64 nodes, capped | 1.79 | 1.25, missed | 1.89 | 1.4, missed |
 
-**With 64 nodes and the cap, gets take 20% longer than at ddf0a710,** and every run was slower than every earlier one. The cause was not traced. The other medians of stall and get moved by under 3%.
+**With 64 nodes and the cap, gets take 20% longer than at ddf0a710,** and every run was slower than every earlier one. [Part of the cause](#the-slower-get-with-64-nodes) is the pace. The other medians of stall and get moved by under 3%.
 The goals are met only where two uncapped links are the limit. With eight hosts [the 32 cores were the limit of the stall](combined-puts.md#why-it-loses) before, and presumably still are.
 Each build had one get of over a second.
 
@@ -203,3 +203,31 @@ The turns were those against 0.5.0. The baseline has only ramps, and e7fda453 ha
 
 Tidewater is slower than the baseline in all three pairs, and by the same 11% as at c6ac4820. Its median stall is 15% longer, and its first 40%. `lockstep` stalls 10% longer.
 `tiny`'s gain is probably overstated, since the baseline ran it at 0.142 GB/s on a quiet machine. Against that, it is 35%.
+
+### The slower get with 64 nodes
+
+**The pace of e4d1b694 costs this get about 5% at 1df479b5. That explains only part of the 20%.** No bisection ran: a build of d4727bf7, e4d1b694 and 1df479b5 side by side ran out of time.
+So one voice (d4da5352) and the spared looks (0eccb24a) are not cleared, and ddf0a710 did not run beside these figures.
+
+One release build of 1df479b5 with [a switch](alternatives/flow/least-survey.patch) ran `HOSTS=2 NODES=64 MEMORY=128MiB PACKETS_PER_S=45000 bench/hosts.sh`, in two series of three turns, each on a fresh machine of 32 cores.
+`PACE_LEAST_KIB=99999999` switches the pace off. A turn of the first series had the order of the table, and one of the second was off, on, on, off. Every run verified. The figures are in ms.
+The cores waited 59, 3 and 5 s for their host in the first series' turns, and 49, 11 and 17 s in the second's, so neither machine was quite quiet.
+
+| Series | Pace | Get | Worst get | Stall |
+|---|---|---|---|---|
+| 1 | On | 393, 363, 380 | 426, 1,074, 400 | 446, 442, 439 |
+| | Off | 376, 341, 354 | 456, 367, 396 | 463, 438, 439 |
+| | Only after a survey of 1 MiB | 366, 352, 364 | 376, 359, 388 | 442, 441, 440 |
+| | On, and traced | 356, 366, 366 | 432, 438, 426 | 445, 440, 442 |
+| 2 | On | 369, 388, 365, 357, 370, 402 | 463, 403, 407, 373, 440, 1,072 | 441, 444, 443, 442, 445, 440 |
+| | Off | 374, 351, 352, 347, 357, 359 | 402, 1,084, 365, 368, 1,071, 378 | 472, 446, 444, 444, 443, 440 |
+
+The median of nine is 370 ms with the pace and 354 without. The pace was slower in eight of nine neighbouring pairs, though the ranges overlap. On other machines ddf0a710 took 343, and e7fda453 413 and 425.
+So 1df479b5 seems to keep a smaller loss. Rule 6 of [the pace](queues-beyond-the-host.md) came in between, and may be why. Gets of over a second happen without the pace too.
+
+**The likely reason.** The queue is at the readers' ports, which all 64 nodes share, and each node hears of it seldom. In the traces, a survey that set a pace had lasted 80 ms at the median, where 24 are meant, and had seen 1.1 MiB.
+The nodes set about 310 paces a run, of 6 to 59 MB/s, with a median of 17. At the median a pace still stood at its first rate, so it was hardly steered.
+A paced read waited 4 to 5 ms at the median, 60 to 93 ms at the 99th percentile, and up to 190 ms. A step ends with its slowest read.
+
+**The fix that was tried** sets no pace after a survey of under 1 MiB (`PACE_LEAST_KIB=1024`). It gave 364 ms against 380, but the traced runs gave 366 without it, so no gain is shown, and it was not kept.
+Over half of the surveys were larger anyway. To discard a survey that lasts over twice its time would remove nine in ten of these paces. That was not tried, and it would have to keep the gain in `bench/catch_up.py`.

@@ -24,6 +24,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [flow/backlogs-give-way.patch](flow/backlogs-give-way.patch) | `092da56` | [ensembles](../ensembles.md) |
 | [flow/puts-first-switches.patch](flow/puts-first-switches.patch) | `f6fff2d` | [puts-first](../puts-first.md), [heeding-loss](../heeding-loss.md) |
 | [flow/credit-from-nodes.patch](flow/credit-from-nodes.patch) | `0fdcd93` | [flow-control](../flow-control.md) |
+| [flow/least-survey.patch](flow/least-survey.patch) | `1df479b` | [cost-of-0.6.0](../cost-of-0.6.0.md#the-slower-get-with-64-nodes) |
 | [flow/noisy-host.patch](flow/noisy-host.patch) | `2f0282e` | [noisy-hosts](../noisy-hosts.md) |
 | [flow/first-step-switches.patch](flow/first-step-switches.patch) | `768703e` | [first-step](../first-step.md) |
 | [gap-between-batches.patch](gap-between-batches.patch) | `7c6b064` | [scale](../scale.md) |
