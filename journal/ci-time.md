@@ -111,3 +111,5 @@ Two tests had failed once each, and neither was only the test's fault:
 - `discard-on-exit` let go of an arena as soon as a mount covered `/dev/shm`, which frees it if its node has died. The test passed while the next job looked within 200 ms. It now waits a second, and fails on the old code.
 - ThreadSanitizer reported a race in a test that makes many clients at once. The report was not kept. It does not see `shmdt`, so it takes the next segment at that address for the last one, and eight threads that attach and detach gave such a report at once.
   `munmap` alone did not end that, since it forgets only whole pages, and the segment's mark is in the last. That this was the same report is inferred.
+
+With the tests of `convert`, recovery and Arm, a run at 1df479b5 took 38 min 30 s, which misses the aim of 35. The longest chain is the build under AddressSanitizer, 20 minutes at a low priority, and then the two sanitizers' tests.

@@ -24,3 +24,13 @@ None of these has a test yet.
 
 - **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. `HeldThread.StillCostsTheLeaseIfItIsTheKeeper` shows it every time, and fails once it is mended.
 - The simulator's seeds 42079604 and 42062111 no longer show their bugs, which are still open.
+
+## From 30,000 new seeds
+
+These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. None is traced, and none has a test. The checker raised no wrong byte, and no loss that the faults do not explain.
+
+| Seeds | What was seen | A guess |
+|---|---|---|
+| 63002734, 63011582, 63103299, 63105281, 63207584 | A seal gets `cancelled` for ever, because an earlier put of its step failed. In four a step is lost, and in one the ledger is full | The same was mended for aborted steps, and should be for any step that can no longer take that put |
+| 63001975 | A repair is stuck, though a node has room | It may be the known wait for a release |
+| 63102775 | A retired consumer opens a step by its number, and is told that it was aborted, as it was | The checker does not excuse that |
