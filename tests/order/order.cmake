@@ -42,6 +42,19 @@ set_tests_properties(
   simulator.small_steps
   PROPERTIES COST 60)
 
+# These are long only under a sanitizer.
+set_tests_properties(
+  CombinedGets.ACarrierThatStopsDelaysTheOthersByUnderAQuarterSecond
+  "Namings/Runs.NeverShareAStep/1-byte object <00>"
+  "Namings/Runs.NeverShareAStep/1-byte object <01>"
+  "Namings/Runs.NeverShareAStep/1-byte object <02>"
+  "Namings/Runs.NeverShareAStep/1-byte object <03>"
+  RelaunchedStage.CanAlwaysGoOnUnderItsFirstName
+  Window.ThatIsDeclaredOutlastsAnyOtherStreams
+  simulator.lost_voters
+  simulator.racks
+  PROPERTIES COST 120)
+
 # These keep several cores busy. Later on, CTest would not have so many free at once.
 set_tests_properties(simulator PROPERTIES PROCESSORS 8 COST 1000)
 set_tests_properties(adios2.engine python.install PROPERTIES PROCESSORS 4 COST 1000)
