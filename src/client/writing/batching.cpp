@@ -8,6 +8,7 @@
 #include "client/writing/fixed_order.h"
 #include "client/writing/put_buffer.h"
 #include "client/writing/writing.h"
+#include "io/timeline.h"
 
 namespace sluice::client {
 namespace {
@@ -118,6 +119,7 @@ Steps<void> Writing::PutBundle(Tries& tries, WriterPtr writer,
   }
   if (writer->unsaved.HasFailures(call.step))
     writer->unsaved.NoteSaved(call.step, call.bundle->Places());
+  io::Span("put/bundle").End();
   co_return Status();
 }
 
@@ -170,6 +172,7 @@ Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& tur
   }
 
   if (answer) {
+    io::Span("put/batch").End();
     writer.batch_bytes = limit;
     NoteOutcomes(calls, *answer, has_bytes);
     turn.WakeSaved();

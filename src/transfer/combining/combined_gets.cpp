@@ -1,6 +1,7 @@
 #include "transfer/combining/combined_gets.h"
 
 #include "base/codec.h"
+#include "io/timeline.h"
 #include "transfer/combining/orders.h"
 #include "transfer/stripes/get.h"
 
@@ -63,9 +64,11 @@ class CombinedGets::Get final : public Transfer {
       const Scratch reply = context_.scratch.Take(own_->bytes());
       if (ticket_->ReadReply(reply.bytes)) {
         Deliver(reply.bytes, *own_);
+        io::Span("get/carried").End();
         return End({});
       }
     }
+    if (news == Line::News::kStranded) io::Span("get/stranded").End();
     Line::Fares others = news == Line::News::kStranded ? ticket_->TakeOver() : Line::Fares();
     Stop();
     GoFirst(Carry(std::move(others)));
@@ -103,6 +106,7 @@ class CombinedGets::Get final : public Transfer {
     }
     if (orders.empty()) return own_;
     orders.push_back(OrderOf(*own_));
+    io::Span("get/carry").End();
 
     GetJob job = merged_.emplace(std::move(orders)).TakeJob();
     job.on_absent = own_->on_absent;
