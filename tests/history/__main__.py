@@ -6,7 +6,7 @@ import shlex
 import shutil
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import replace
@@ -18,9 +18,12 @@ from .check import report
 from .cluster import ClusterError, LocalCluster
 from .commands import Commands
 from .disasters import DECKS, LOSSES, Disasters
+from .doctor import report_doctored
 from .dormancy import crowded
 from .faults import Ailments, Losses, calm
 from .host import VERBS, Host
+from .legs import Legs
+from .lineage import WAYS
 from .machine import MachineLog
 from .mounts import MountedCluster, Mounts
 from .nemesis import Fault, Nemesis
@@ -36,6 +39,8 @@ CLUSTER_OPTIONS = {
     "flash-rate": None,
     "parity": "1",
     "hosts": None,
+    "racks": None,
+    "survive": None,
 }
 
 
@@ -79,6 +84,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--disaster-seconds", type=float, default=0, help="go past the parity first")
     local.add_argument("--disasters", choices=DECKS, default=DECKS[0])
     local.add_argument("--crowd", action="store_true", help="make idle streams go dormant")
+    local.add_argument("--legs", nargs="+", choices=WAYS, default=[], help="models that restart")
+    local.add_argument("--python", type=Path, default="/usr/bin/python3", help="for the legs")
     local.add_argument("--keep", action="store_true", help="keep the record of a good run too")
     local.add_argument("--sanitized", action="store_true", help="nodes may outgrow --memory")
     local.set_defaults(run=run_local)
@@ -107,6 +114,10 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check a record")
     check.add_argument("folders", type=Path, nargs="+", help="one from each machine")
     check.set_defaults(run=lambda args: report(Record.load(args.folders)))
+
+    doctor = commands.add_parser("doctor", help="see whether changes to a record are noticed")
+    doctor.add_argument("folders", type=Path, nargs="+")
+    doctor.set_defaults(run=lambda args: report_doctored(Record.load(args.folders)))
     return parser.parse_args()
 
 
@@ -114,7 +125,7 @@ def settings_from(
     args: argparse.Namespace, cluster: Path, peers: list[tuple[str, int]]
 ) -> Settings:
     return Settings(
-        args.sluice,
+        args.sluice.absolute(),
         args.recorder,
         cluster,
         args.seed,
@@ -151,11 +162,15 @@ def run_note(args: argparse.Namespace) -> bool:
     return True
 
 
-def under_load(settings: Settings, log: MachineLog, strike: Callable[[float], None]) -> None:
-    with ThreadPoolExecutor() as pool:
-        load = pool.submit(Workload(settings, log).run)
+def under_load(
+    settings: Settings, log: MachineLog, strike: Callable[[float], None], legs: Sequence[Legs] = ()
+) -> None:
+    with ThreadPoolExecutor(1 + len(legs)) as pool:
+        models = [pool.submit(each.run) for each in legs]
+        load = pool.submit(Workload(settings, log).run, models)
         strike(settings.seconds)
-        load.result()
+        for task in [*models, load]:
+            task.result()
 
 
 def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
@@ -183,6 +198,8 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
     if isinstance(nemesis.cluster, RoutedCluster):
         decks["partitions"] = Partitions(nemesis, nemesis.cluster).deck()
         settings = replace(settings, hosts=nemesis.cluster.client_hosts())
+        if "carried" in args.streams or "calls" in args.legs:
+            nemesis.cluster.slow_down_a_client_host()
     faults = [fault for kind in args.faults for fault in decks[kind]]
     rests = REST_SECONDS if "losses" in args.faults else REST_SECONDS[:-1]  # Others take longer.
 
@@ -190,7 +207,8 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         with crowded(nemesis.cluster) if args.crowd else nullcontext():
             nemesis.run(seconds, faults, rests)
 
-    under_load(settings, nemesis.log, strike)
+    legs = [Legs(WAYS[way], settings, args.python, nemesis.log.folder) for way in args.legs]
+    under_load(settings, nemesis.log, strike, legs)
     nemesis.cluster.check_for_crashes()
     copy_logs(nemesis.cluster, nemesis.log.folder)
     if not isinstance(nemesis.cluster, RoutedCluster):  # Its nodes are not of `sluice up`.

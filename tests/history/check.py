@@ -9,6 +9,7 @@ from . import (
     dormancy,
     eviction,
     foundings,
+    lineage,
     liveness,
     lost_steps,
     membership,
@@ -50,6 +51,9 @@ CHECKS = (
     coupling.coupled_streams_arrive_whole,
     discards.discards_never_mix_attempts,
     restarts.restarts_lose_nothing_in_silence,
+    lineage.readers_end_with_the_last_legs,
+    lineage.archives_have_the_last_legs,
+    lineage.legs_fail_only_when_killed,
     lost_steps.only_lost_steps_are_shown_lost,
     foundings.one_founding_serves,
     foundings.a_waiting_cluster_does_nothing,
@@ -107,6 +111,10 @@ def summary(record: Record) -> list[str]:
     excess = pressure.storage_excess(record)
     latest = max(map(liveness.lateness, record.every_call), default=0)
     stalled = sum(end - start for each in record.machines for start, end in record.stalls(each))
+    inside: Counter[str] = Counter()
+    for _, spans in record.events("spans"):
+        inside.update(spans["counts"])
+    together = Counter(call.details.get("how") for call in moved)
     return [
         f"{len(record.every_call)} calls by {len(record.processes)} processes, "
         f"{put_bytes / 1e9:.2f} GB acknowledged, {len(read)} steps read, "
@@ -125,6 +133,9 @@ def summary(record: Record) -> list[str]:
         f"{dormancy.times_dormant(record)} times, a stream that was in use went dormant",
         f"{subscribers.steps_skipped(record)} steps were skipped by subscribers",
         f"{workers.steps_redelivered(record)} times, a step went to another worker",
+        f"{together['started']} puts that were started together and {together['draft']} adds to "
+        f"drafts were saved; inside the clients: {dict(sorted(inside.items()))}",
+        *lineage.summary(record),
         "answers: " + ", ".join(f"{op} {code} {n}" for (op, code), n in sorted(answers.items())),
         f"{faults.total()} faults recorded: {dict(faults)}",
     ]

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from .liveness import is_healthy
+from .liveness import is_healthy, is_whole
 from .machine import fetch_status
 from .record import Event, domain_of
 
@@ -239,7 +239,7 @@ def is_settled(status: Event) -> bool:
     domains = domains_of(status)
     five_fit = sum(min(2, len(domain)) for domain in domains) >= 5
     promised = 5 if five_fit else 4 if len(domains) == 4 else 3
-    return is_healthy(status) and sum(node["voter"] for node in status["nodes"]) == promised
+    return is_whole(status) and sum(node["voter"] for node in status["nodes"]) == promised
 
 
 def has_a_dead_node(status: Event) -> bool:

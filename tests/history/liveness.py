@@ -23,6 +23,11 @@ def is_healthy(status: Event) -> bool:
     return bool(status["quorum"] and status["protected"] and nodes_are_up)
 
 
+def is_whole(status: Event) -> bool:
+    """Healthy, and with a rack's loss covered if it was founded for that."""
+    return is_healthy(status) and (status.get("survives") != "rack" or status["rack_protected"])
+
+
 def is_empty(status: Event) -> bool:
     used = any(node["memory_used"] or node["flash_used"] for node in status["nodes"])
     return not used and not status["buffers"]
@@ -159,6 +164,6 @@ def everything_finishes(record: Record) -> Iterator[str]:
     for machine in sorted({process.machine for process in record.processes.values()}):
         events = record.machines[machine]
         last = next((each for each in reversed(events) if each["type"] == "status"), None)
-        if last is None or not (is_healthy(last) and is_empty(last)):
+        if last is None or not (is_whole(last) and is_empty(last)):
             yield f"machine {machine} never saw the cluster end up healthy and empty: {last}"
     yield from (event["message"] for _, event in record.events("cluster_failure"))

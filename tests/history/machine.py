@@ -18,7 +18,7 @@ BEACON_SECONDS = 0.005
 IDLE_PROGRAM = (sys.executable, "-I", "-S", "-c", "")  # It takes about 10 ms.
 PROBE_SECONDS = 0.2
 STALL_SECONDS = 0.1
-NODE_FIELDS = ("id", "host", "pid", "up", "state", "leader", "voter", "times_declared_dead")
+NODE_FIELDS = ("id", "host", "rack", "pid", "up", "state", "leader", "voter", "times_declared_dead")
 NODE_SIZES = ("memory_used", "flash_used", "peak_rss_bytes")
 BUFFER_FIELDS = (
     "stream",
@@ -40,12 +40,12 @@ class MachineLog:
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.machine = machine
-        self._path = folder / f"{'notes' if notes else 'machine'}-{machine}.jsonl"
-        self._path.touch(exist_ok=notes)
+        self.path = folder / f"{'notes' if notes else 'machine'}-{machine}.jsonl"
+        self.path.touch(exist_ok=notes)
         self._lock = threading.Lock()
 
     def write(self, kind: str, **details: Any) -> None:
-        with self._lock, self._path.open("a") as file:
+        with self._lock, self.path.open("a") as file:
             event = {"type": kind, "ns": time.monotonic_ns(), **details}
             print(json.dumps(event, separators=(",", ":")), file=file)
 
@@ -68,6 +68,8 @@ def log_status(log: MachineLog, status: Event | None, asked_ns: int) -> None:
         awaiting=status["awaiting"],
         protected=status["protected"],
         losses_covered=status["losses_covered"],
+        survives=status["survives"],
+        rack_protected=status["rack_protected"],
         data_fragments=status["data_fragments"],
         parity_fragments=status["parity_fragments"],
         failure_domain=status["failure_domain"],

@@ -6,6 +6,7 @@ from operator import itemgetter
 from random import Random
 
 from .cluster import LocalCluster, domains_of, is_settled, kill, wipe
+from .liveness import is_whole
 from .machine import MachineLog
 from .record import Event
 
@@ -14,6 +15,13 @@ REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left fo
 
 # It is given victims, as many as the cluster covers, and leaves every node running.
 Fault = Callable[[list[Event]], None]
+
+
+def domains_by_rack(domains: list[list[Event]]) -> list[list[Event]]:
+    """Joins those of the first one's rack."""
+    rack = domains[0][0]["rack"]
+    joined = [node for domain in domains for node in domain if node["rack"] == rack]
+    return [joined, *(domain for domain in domains if domain[0]["rack"] != rack)]
 
 
 class Nemesis:
@@ -33,18 +41,26 @@ class Nemesis:
         self.cluster.await_health(is_settled)
 
     def strike(self, fault: Fault) -> None:
-        nodes = self.victims(self.cluster.await_health())
+        nodes = self.victims(self.cluster.await_health(is_whole))
         self.cluster.check_for_crashes()
         self.announce(fault.__name__, nodes)
         fault(nodes)
 
     def victims(self, status: Event, beyond: int = 0) -> list[Event]:
-        """As many whole domains as the status claims to cover, most often with the leader's."""
+        """As many whole domains as the status claims to cover, most often with the leader's.
+
+        If it claims to cover a rack, they are mostly one.
+        """
         domains = domains_of(status)
         self.random.shuffle(domains)
         if self.random.randrange(2):
             domains.sort(key=lambda domain: not any(node["leader"] for node in domain))
-        return [node for domain in domains[: status["losses_covered"] + beyond] for node in domain]
+        if status["survives"] == "rack" and status["rack_protected"] and self.random.randrange(4):
+            rack, *others = domains_by_rack(domains)
+            domains = [rack, *others[:beyond]]
+        else:
+            domains = domains[: status["losses_covered"] + beyond]
+        return [node for domain in domains for node in domain]
 
     def lose_more_once_protected(self) -> None:
         """Takes `protected` at its word, the moment that it is claimed."""
@@ -57,6 +73,8 @@ class Nemesis:
         wipe(nodes)
 
     def announce(self, name: str, nodes: list[Event]) -> None:
+        racks = {node["rack"] for node in nodes}
+        name += " (rack)" if len(nodes) > 1 and len(racks) == 1 and all(racks) else ""
         name += " (leader)" if any(node["leader"] for node in nodes) else ""
         self.log.write("fault", name=name, nodes=[node["id"] for node in nodes])
 

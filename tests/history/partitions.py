@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import product
 
-from .cluster import LocalCluster, flags_of
+from .cluster import LocalCluster, flags_of, reboot, wipe
 from .nemesis import Fault, Nemesis
 from .network import Network
 from .record import Event
@@ -17,6 +17,8 @@ CONTROL_PORT = 7000
 DATA_PORT = 7001
 CLIENTS = (200, 201, 202)  # The numbers of their hosts. A node's host has the node's id.
 CUT_SECONDS = (0.4, 2, 2, 7)  # The longest outlasts a declaration of death.
+OFF_SECONDS = (2, 7, 15)
+SLOW_LINK = "300mbit"
 RESET = "meta l4proto tcp reject with tcp reset"
 SKIPPED = 77
 INSIDE = "SLUICE_HISTORY_HAS_OWN_NETWORK"
@@ -45,10 +47,12 @@ class RoutedCluster(LocalCluster):
         self.network = Network()
         self.nodes = list(range(int(options.pop("nodes") or 0)))
         self._hosts = (options.pop("hosts") or ",".join(f"h{n}" for n in self.nodes)).split(",")
-        parity, self._options = options.pop("parity"), flags_of(options)
+        self.racks = [rack for rack in (options.pop("racks") or "").split(",") if rack]
+        stripes = flags_of({name: options.pop(name) for name in ("parity", "survive")})
+        self._options = flags_of(options)
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         founders = (f"{self.network.address(node)}:{CONTROL_PORT}" for node in self.nodes)
-        self._run("init", f"--dir={self.folder}", f"--parity={parity}", *founders)
+        self._run("init", f"--dir={self.folder}", *stripes, *founders)
         self.up()
 
     def start(self) -> None:
@@ -69,6 +73,10 @@ class RoutedCluster(LocalCluster):
     def client_hosts(self) -> list[list[str]]:
         return [self._on(host) for host in CLIENTS]
 
+    def slow_down_a_client_host(self) -> None:
+        """The first. Gets are combined only while they queue."""
+        self.network.cap(CLIENTS[0], SLOW_LINK)
+
     def _on(self, host: int) -> list[str]:
         return [str(word) for word in self.network.on(host)]
 
@@ -76,7 +84,9 @@ class RoutedCluster(LocalCluster):
         command = [*self._on(node), str(self.sluice), "node", "--log-to-file", f"--id={node}"]
         command += [f"--cluster={self.file}", f"--state-dir={self.folder}/node-{node}"]
         command += [f"--interface={self.network.address(node)}", f"--data-port={DATA_PORT}"]
-        command += [f"--host={self._hosts[node % len(self._hosts)]}", *self._options]
+        host = node % len(self._hosts)
+        command += [f"--host={self._hosts[host]}", *self._options]
+        command += [f"--rack={self.racks[host % len(self.racks)]}"] if self.racks else []
         self._processes[node] = subprocess.Popen(command, start_new_session=True)
 
 
@@ -94,6 +104,7 @@ class Partitions:
     def deck(self) -> list[Fault]:
         deck: list[Fault] = [self.isolate, self.cut_from_some, self.cut_from_clients]
         deck += [self.cut_with_a_client, self.cut_one_way, self.cut_in_half, self.cut_at_random]
+        deck += [self.power_off] * 3 if self._cluster.racks else []
         return [*deck, self.close_a_port, self.lose_packets, self.flap, self.cut_then_lose]
 
     def isolate(self, nodes: list[Event]) -> None:
@@ -146,6 +157,16 @@ class Partitions:
             time.sleep(1)
             self._nemesis.lose_more_once_protected()
         self._nemesis.restart()
+
+    def power_off(self, nodes: list[Event]) -> None:
+        """They fall silent, and return without their memory, or without their disks too."""
+        ids, rest = self._sides(nodes)
+        with self._cut(between(ids, [*rest, *CLIENTS]), "drop"):
+            reboot(nodes)
+            if self._random.randrange(2):
+                wipe(nodes)
+            time.sleep(self._random.choice(OFF_SECONDS))
+        self._cluster.up()
 
     def _sides(self, nodes: list[Event]) -> tuple[list[int], list[int]]:
         ids = [node["id"] for node in nodes]

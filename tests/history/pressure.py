@@ -30,7 +30,7 @@ def takeover(record: Record, process: Process) -> list[Interval]:
     Only a leader can hear that silence. It adds up across terms, and nothing starts it again.
     """
     others = (other for other in record.processes.values() if other is not process)
-    opens = [call for call in record.calls if call.process is process and call.op == "attach"]
+    opens = [e for e in record.attaches_and_closes if e.process is process and e.op == "attach"]
     start, end = next((span_of(call) for call in opens if call.ok), (-inf, -inf))
     restarted = any(other.rank == process.rank and other.last_alive < start for other in others)
     if not restarted:

@@ -112,9 +112,8 @@ class Producer:
 def producers_of(record: Record) -> dict[str, dict[int, Producer]]:
     """By stream and rank. A rank that never tried to attach is left out."""
     calls: dict[Rank, list[Call]] = defaultdict(list)
-    for call in record.calls:
-        if call.op in {"attach", "close"}:
-            calls[call.rank].append(call)
+    for call in record.attaches_and_closes:
+        calls[call.rank].append(call)
     producers: dict[str, dict[int, Producer]] = defaultdict(dict)
     for rank, own in calls.items():
         producers[rank.stream][rank.number] = Producer(record, own)
@@ -178,9 +177,7 @@ def incomplete_names_the_missing(record: Record) -> Iterator[str]:
 def _was_reopened(record: Record, close: Call, first_put: Call) -> bool:
     """Whether all ranks had closed, that one by `close`, and one then opened before the put."""
     stream = record.streams[close.rank.stream]
-    calls = [
-        c for c in record.calls if c.rank.stream == stream.name and c.op in {"attach", "close"}
-    ]
+    calls = [call for call in record.attaches_and_closes if call.rank.stream == stream.name]
     for reopening in calls:
         if reopening.op != "attach" or not record.done_before(reopening, first_put):
             continue
@@ -195,7 +192,7 @@ def _was_reopened(record: Record, close: Call, first_put: Call) -> bool:
 
 
 def _may_have_closed(record: Record, call: Call, number: int, first_put: Call) -> bool:
-    own = [each for each in record.calls if each.rank == (call.rank.stream, "", number)]
+    own = [e for e in record.attaches_and_closes if e.rank == (call.rank.stream, "", number)]
     opens = [each for each in own if each.op == "attach" and record.done_before(each, call)]
     return any(
         close.op == "close"

@@ -48,6 +48,7 @@ class Stream:
     mortal: bool = False  # Producers often die between steps, and stay away for long.
     kept: bool = False  # It has `keep_newest`, and a shared array that each put repeats.
     piecewise: bool = False  # Each put is of one array, and a step's puts are often made at once.
+    carried: bool = False  # Its consumers share a slow host, and are struck while they carry.
     subscribers: int = 0  # So many groups join and leave. They and the model are a process each.
     workers: int = 0  # So many processes share its steps.
     coupled: bool = False  # One process writes and reads short streams, three at a time.
@@ -132,9 +133,9 @@ class Call:
         return f"{self.process.name}.jsonl:{self.line}: {self.op}{step} -> {self.code}{message}"
 
 
-def read_events(path: Path) -> list[Event]:
-    """A killed process may leave its last line unfinished, which is dropped."""
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+def read_events(path: Path, word: str = "") -> list[Event]:
+    """Those with that word. A last line that a killed process left unfinished is dropped."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1] if word in line]
 
 
 def domain_of(node: Event, status: Event) -> object:
@@ -183,6 +184,7 @@ class Record:
         self.calls = [
             call for call in self.every_call if not self.streams[call.rank.stream].has_own_checks
         ]
+        self.attaches_and_closes = [call for call in self.calls if call.op in {"attach", "close"}]
         self._by_step: dict[tuple[str, int | None], list[Call]] = defaultdict(list)
         for call in self.calls:
             self._by_step[call.rank.stream, call.step].append(call)

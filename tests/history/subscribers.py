@@ -21,7 +21,7 @@ class Written:
 
     def explains(self, get: Call) -> bool:
         cells: dict[str, str] = get.details["cells"]
-        return self.cells == {cell: value for cell, value in cells.items() if value != "fill"}
+        return cells == dict.fromkeys(cells, "fill") | self.cells
 
 
 def steps_written(calls: list[Call]) -> dict[str, dict[int, Written]]:

@@ -45,6 +45,12 @@ class WorkerTest(unittest.TestCase):
         self.calls["c1 get"]["code"] = "already_freed"
         self.assert_found("no worker had released it")
 
+    def test_a_put_byte_may_equal_the_fill_value(self) -> None:
+        self.calls["c1 get"]["cells"] = {"cell of p0": "fill"}
+        self.assert_found("bytes that were not put")
+        self.calls["put"]["cells"] = self.calls["c0 get"]["cells"] = {"cell of p0": "fill"}
+        self.assert_found("")
+
     def test_wrong_bytes(self) -> None:
         self.calls["c1 get"]["cells"] = {"cell of p0": "w"}
         self.assert_found("bytes that were not put")

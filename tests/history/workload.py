@@ -8,17 +8,17 @@ import sys
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, replace
 from itertools import count, cycle
 from pathlib import Path
 from random import Random
 
 from .cluster import run_sluice
-from .liveness import is_empty, is_healthy
+from .liveness import is_empty, is_healthy, is_whole
 from .machine import MachineLog, exchange_beacons, fetch_status, log_stalls, log_status
 from .record import Event, Stream, read_events
+from .spans import Spans, fate_of_a_carrier
 
 # The longest outlasts the fill timeout and the checker's slack, so that silence would show.
 RESTART_DELAYS = (0, 0, 0, 0, 0.1, 0.3, 0.3, 1.5, 5.5)
@@ -83,11 +83,14 @@ STREAMS = (
     Stream("coupled", 1, {}, 4, coupled=True),
     Stream("piecewise", 3, TWO_GROUPS, 64 << 10, 4, most_arrays=20, steady_steps=9, piecewise=True),
     Stream("piecewise-listed", 2, ONE_GROUP, 64 << 10, 4, listed=True, piecewise=True),
+    Stream("carried", 3, {"maps": 12}, 256 << 10, 3, most_arrays=12, contiguous=True, carried=True),
 )
 SEED_STRIDE = 22  # It stays as it is when streams are added, so that the others' seeds do too.
 DOOMED_STREAMS = [stream.name for stream in STREAMS if stream.name.startswith("doomed-")]
 _ON_REQUEST = {"huge", "wide", "kept", "followed", "pooled", "coupled", *DOOMED_STREAMS}
-USUAL_STREAMS = [s.name for s in STREAMS if s.name not in _ON_REQUEST and not s.piecewise]
+USUAL_STREAMS = [
+    s.name for s in STREAMS if s.name not in _ON_REQUEST and not s.piecewise and not s.carried
+]
 
 
 def streams(seed: int, names: list[str]) -> list[Stream]:
@@ -105,8 +108,8 @@ class Workload:
         self._wind_down = time.monotonic() + settings.seconds
         self._deadline = self._wind_down + settings.patience
 
-    def run(self) -> None:
-        """Returns when the ranks are done and the cluster is empty, or patience has run out."""
+    def run(self, others: Sequence["Future[None]"] = ()) -> None:
+        """Returns when the ranks and `others` are done and the cluster is empty, or too late."""
         ranks = [
             (stream, rank.group, rank.number)
             for stream in streams(self._settings.seed, self._settings.streams)
@@ -124,7 +127,7 @@ class Workload:
             ]
             try:
                 while time.monotonic() < self._deadline:
-                    done = all(task.done() for task in tasks)
+                    done = all(task.done() for task in [*tasks, *others])
                     if self._sample_shows_rest(drop_kept_steps=done) and done:
                         break
                     time.sleep(STATUS_SECONDS)
@@ -140,7 +143,7 @@ class Workload:
         if status is not None and drop_kept_steps:
             self._drop_kept_step(status)
             self._drop_lost_files(status)
-        return status is not None and is_healthy(status) and is_empty(status)
+        return status is not None and is_whole(status) and is_empty(status)
 
     def _drop_lost_files(self, status: Event) -> None:
         """An accepted loss keeps its steps' files until the operator lets them go."""
@@ -160,6 +163,7 @@ class Workload:
         rank_name = f"{stream.name}.{group or 'producer'}-{number}"
         random = Random(rank_name)
         reached = 0
+        host = 0 if stream.carried and group else host
         for life in count():
             name = f"{rank_name}.{life}"
             options = {
@@ -176,7 +180,7 @@ class Workload:
             command = [*self._settings.hosts[host], *self._program(stream), json.dumps(options)]
             if stream.participants > 1:  # A rank is restarted alone, so it keeps its run's name.
                 command = ["env", "SLUICE_RUN=history", *command]
-            exit_code = self._run_process(path, command)
+            exit_code = self._run_process(path, command, stream)
             self._log.write("ended", process=name, exit_code=exit_code)
             if exit_code != -signal.SIGKILL or time.monotonic() > self._deadline:
                 return
@@ -188,18 +192,32 @@ class Workload:
             return [sys.executable, "-B", "-m", f"{__package__}.script", str(self._settings.sluice)]
         return [str(self._settings.recorder)]
 
-    def _run_process(self, path: Path, command: list[str]) -> int:
+    def _run_process(self, path: Path, command: list[str], stream: Stream) -> int:
         random = Random(path.stem)
         environment = os.environ | {"SLUICE_CLUSTER": str(self._settings.cluster)}
         environment["SLUICE_PACKING"] = Random(path.name).choice(["on", "on", "auto", "off"])
+        spans = Spans()
+        environment |= spans.environment if stream.piecewise or stream.carried else {}
+        ends = [spans.writing_end]
         with (
             path.open("x") as output,
-            subprocess.Popen(command, stdout=output, env=environment) as process,
+            subprocess.Popen(command, stdout=output, env=environment, pass_fds=ends) as process,
         ):
+            spans.let_go()
             while time.monotonic() < self._deadline:
-                with suppress(subprocess.TimeoutExpired):
-                    return process.wait(timeout=0.5)
-                if random.randrange(150) == 0 and time.monotonic() < self._wind_down:
+                carries = spans.await_load(0.5)
+                if spans.ended:
+                    self._log.write("spans", counts=spans.counts)
+                    return process.wait()
+                if time.monotonic() > self._wind_down:
+                    continue
+                if carries and (fate := fate_of_a_carrier(random)):
+                    spans.counts[f"{fate} of a carrier"] += 1
+                    if fate == "kill":
+                        process.kill()
+                    else:
+                        self._pause(process, path.stem, random.uniform(0.1, 1))
+                elif not carries and random.randrange(150) == 0:
                     self._pause(process, path.stem, random.uniform(0.2, 4))
             self._log.write("hung", process=path.stem)
             process.kill()

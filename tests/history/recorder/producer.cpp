@@ -203,6 +203,7 @@ class Producer {
       // They are waited for in turn, so none may have less time than an earlier one.
       if (puts.empty() || process_.dice().OneIn(4))
         timeout = std::max(timeout, process_.DrawTimeout());
+      offer.details["how"] = "started";
       Process::RecordInvocation("put", timeout, offer.details);
       puts.push_back(writer_->StartPut(part.step, *part.declaration, offer.pieces,
                                        {.seal = part.seal, .timeout = timeout}));
@@ -225,6 +226,7 @@ class Producer {
     for (; saved && added < parts.size(); ++added) {
       Offer offer{{options().stream}};
       Fill(parts[added], process_.Unlucky(40), offer);
+      offer.details["how"] = "draft";
       Process::RecordInvocation("put", kPatientTimeout, offer.details);
       saved = draft.Add(offer.pieces, {.timeout = left()});
       for (Block& block : parts[added].blocks) block.Clear();
