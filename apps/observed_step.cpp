@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "archive/live_step.h"
 #include "base/text.h"
 #include "wire/cluster_file.h"
 
@@ -15,18 +16,21 @@ std::string Variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
-// A command that `sluice work` runs is meant to read the very step that its worker has taken.
+// Whether `sluice work` has run this command for that step.
+bool IsWorkedOn(const Connection& connection, const std::string& stream, Step step) {
+  std::error_code absent;
+  return !Variable("SLUICE_STEP_ATTEMPT").empty() &&
+         Variable("SLUICE_STEP") == std::to_string(step) && Variable("SLUICE_STREAM") == stream &&
+         std::filesystem::equivalent(wire::ClusterFileIn(Variable("SLUICE_CLUSTER")),
+                                     wire::ClusterFileIn(connection.cluster_file()), absent);
+}
+
+// Such a command is meant to read the very step that its worker has taken.
 Status CheckIsWorkersStep(const Connection& connection, const std::string& stream,
                           const OpenStep& step) {
   const std::string attempt = Variable("SLUICE_STEP_ATTEMPT");
-  std::error_code absent;
-  if (attempt.empty() || attempt == std::to_string(step.attempt()) ||
-      Variable("SLUICE_STEP") != std::to_string(step.step()) ||
-      Variable("SLUICE_STREAM") != stream ||
-      !std::filesystem::equivalent(wire::ClusterFileIn(Variable("SLUICE_CLUSTER")),
-                                   wire::ClusterFileIn(connection.cluster_file()), absent)) {
+  if (attempt == std::to_string(step.attempt()) || !IsWorkedOn(connection, stream, step.step()))
     return {};
-  }
   return Fail(Code::kRewound,
               "stream {} was rewound: its step {} is now of attempt {}, and `sluice work` ran this "
               "command for that of attempt {}",
@@ -50,8 +54,13 @@ Status Observe(Connection& connection, const std::string& stream, Step number,
       [&](const Client& client) { return client.OpenObserver(stream); });
   if (!observer) return Fail(observer.error());
   const bool latest = number == kLatest;
-  const Result<OpenStep> step = latest ? observer->Latest(connection.Remaining())
-                                       : observer->Open(number, connection.Remaining());
+  const Result<OpenStep> step = [&] {
+    if (latest) return observer->Latest(connection.Remaining());
+    // Its worker hears of a doubt before it takes the step, or else from its next call.
+    return IsWorkedOn(connection, stream, number)
+               ? archive::OpenThoughInDoubt(*observer, number, connection.Remaining())
+               : observer->Open(number, connection.Remaining());
+  }();
   if (!step) return Fail(step.error());
   Status done = latest ? Status() : CheckIsWorkersStep(connection, stream, *step);
   if (done) done = use(*step);

@@ -129,6 +129,7 @@ class Work {
     }
     const Result<Reader> worker = client->OpenWorker(stream_, group_, options_, connection_.Rest());
     if (!worker) return Fail(worker.error());
+    client::ArchiveCalls::WorkForScript(*worker);
     for (;;) {
       const Result<OpenStep> step = worker->Next(connection_.Patience());
       const Status done =

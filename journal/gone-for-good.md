@@ -56,7 +56,7 @@ Clusters of 7 to 9 unoptimised nodes ran on a busy machine, in network namespace
 | Consent in two minorities | Both serve and stay apart, and each one's status and log name the other |
 | The command killed after the salvage, then the voters wake | They rejoin, and all steps stay in doubt |
 | Consent twice, a second loss before the rewind, two racks of four, a reboot of all with steps on flash | Every whole step that was read was right, and came after the news |
-| Export, and import into a new cluster | `Next` tells, but an observer or an open by number does not. Open, as `test_import_drops_doubt` |
+| Export, and import into a new cluster | `Next` told, but an observer or an open by number did not. [Now all do](bugs/import_drops_doubt.md) |
 | A running writer and reader | Of 51 waiting steps the reader lost just the 7 that the command named |
 | Three workers of one group | **Only the first was told.** Now each is, before it takes a step. Failing afterwards, as an open by number does, would use up a delivery |
 

@@ -257,6 +257,7 @@ class SLUICE_API Reader {
 
  private:
   friend class Client;
+  friend class client::ArchiveCalls;
 
   std::shared_ptr<client::ReaderHandle> handle_;
 };

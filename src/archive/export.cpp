@@ -33,6 +33,7 @@ bool IsUpToDate(const Index::Stream& written, const Index::Stream& seen) {
   if (written.landmark.index >= seen.landmark.index) return true;
   const auto same = [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.fingerprint == other.second.fingerprint &&
+           one.second.is_in_doubt == other.second.is_in_doubt &&
            Encode(one.second.releases) == Encode(other.second.releases);
   };
   return core::PortableRecord(written.record) == core::PortableRecord(seen.record) &&

@@ -28,7 +28,7 @@ struct LiveStep {
                                                       const Manifest& manifest, const Batch& batch,
                                                       ByteSpan buffer, Timeout patience);
 
-// An archive hears of the doubt from its Next, and an export carries it in the stream's record.
+// An archive hears of the doubt from its Next, and an export carries it with the step.
 [[nodiscard]] Result<OpenStep> OpenThoughInDoubt(const Observer& observer, Step step,
                                                  Timeout timeout);
 

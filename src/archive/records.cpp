@@ -95,6 +95,13 @@ Json SubscriberJson(const core::GroupReleases& group) {
   return {{"name", TextJson(group.subscriber)}, {"ranks", group.subscriber_ranks}};
 }
 
+Json LimitsJson(const core::GroupReleases& group) {
+  if (group.limits.time == Timeout() && group.limits.deliveries == 0) return {};
+  return {{"time_ms", group.limits.time.count()},
+          {"deliveries", group.limits.deliveries},
+          {"overran", group.overran}};
+}
+
 Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
   const Index::Entry& entry = step.second;
   return {{"step", step.first},
@@ -103,6 +110,8 @@ Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
           {"gave_up", Each(entry.releases, [](const auto& group) { return group.gave_up; })},
           {"subscribers", Each(entry.releases, SubscriberJson)},
           {"deliveries", Each(entry.releases, [](const auto& group) { return group.deliveries; })},
+          {"limits", Each(entry.releases, LimitsJson)},
+          {"in_doubt", entry.is_in_doubt},
           {"attempt", OptionalJson(entry.attempt)},
           {"seen_in", OptionalJson(entry.seen_in)}};
 }
@@ -110,7 +119,8 @@ Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
 Index::Entry EntryFrom(const Json& json) {
   Index::Entry entry{.fingerprint = OptionalFrom<std::uint64_t>(json, "fingerprint"),
                      .attempt = OptionalFrom<core::Attempt>(json, "attempt"),
-                     .seen_in = OptionalFrom<Era>(json, "seen_in")};
+                     .seen_in = OptionalFrom<Era>(json, "seen_in"),
+                     .is_in_doubt = json.value("in_doubt", false)};
   for (const Json& ranks : json.at("released")) {
     const bool gave_up = json.contains("gave_up") && json["gave_up"].at(entry.releases.size());
     const Json subscriber =
@@ -118,6 +128,13 @@ Index::Entry EntryFrom(const Json& json) {
     entry.releases.push_back({ranks.get<std::vector<Rank>>(), gave_up});
     if (json.contains("deliveries")) {
       entry.releases.back().deliveries = json["deliveries"].at(entry.releases.size() - 1);
+    }
+    const Json limits =
+        json.contains("limits") ? json["limits"].at(entry.releases.size() - 1) : Json();
+    if (!limits.is_null()) {
+      entry.releases.back().limits = {Timeout(limits.at("time_ms").get<Timeout::rep>()),
+                                      limits.at("deliveries")};
+      entry.releases.back().overran = limits.at("overran");
     }
     if (subscriber.is_null()) continue;
     entry.releases.back().subscriber = TextFrom(subscriber.at("name"));

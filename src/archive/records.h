@@ -24,6 +24,7 @@ struct Index {
     std::vector<core::GroupReleases> releases{};
     std::optional<core::Attempt> attempt{};
     std::optional<Era> seen_in{};  // The last in which the cluster was seen to have it.
+    bool is_in_doubt = false;
   };
   // A saved step that a rewind has discarded. See rewound_steps.h.
   struct Rewound {

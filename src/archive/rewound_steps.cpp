@@ -144,7 +144,8 @@ Index::Entry DueAgain(const Index::Stream& saved, const Index::Entry& entry) {
   const auto declared = std::ranges::count(entry.releases, "", &core::GroupReleases::subscriber);
   return {.fingerprint = entry.fingerprint,
           .releases = std::vector<core::GroupReleases>(declared),
-          .attempt = saved.record.epochs.attempt};
+          .attempt = saved.record.epochs.attempt,
+          .is_in_doubt = entry.is_in_doubt};
 }
 
 Error WouldMix(Step follows) {

@@ -59,6 +59,7 @@ Status StepImport::SendDeclaration() const {
   import.export_may_fit = context_.export_may_fit;
   import.for_observers = is_for_observers_;
   import.owed_end = owed_end_;
+  import.is_in_doubt = entry_.is_in_doubt;
   return context_.calls.Read({stream_, step_}, options_.patience)
       .and_then([&](const wire::StreamImage& image) {
         for (const wire::StepImage& step : image.steps) {
@@ -190,8 +191,9 @@ bool StepImport::Finish(const std::string& line) const {
 }
 
 bool StepImport::Imported() const {
-  return Finish(fmt::format("Imported {}: {}{}", core::NameOf(stream_, step_),
+  return Finish(fmt::format("Imported {}: {}{}{}", core::NameOf(stream_, step_),
                             FormatSize(manifest_.FilledBytes()),
+                            entry_.is_in_doubt ? ", in doubt" : "",
                             receipt_ ? "" : ", with no receipt: " + receipt_.error().message));
 }
 

@@ -21,7 +21,7 @@ std::map<Step, Index::Entry> EntriesOf(const wire::StreamImage& image) {
   for (const wire::StepImage& step : std::views::reverse(image.steps)) {
     if (step.complete) {
       entries[step.step] = {step.fingerprint, step.releases, core::AttemptOf(step.put_in),
-                            core::EraOf(image.epoch)};
+                            core::EraOf(image.epoch), step.is_in_doubt};
     } else if (step.has_puts || step.is_imported || !entries.empty()) {
       // Even one that has nothing yet would be a gap before the later ones.
       entries[step.step] = {};

@@ -172,6 +172,8 @@ Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consu
                                .must_tell_of_job = caller.may_share_job && HasMpiLibrary()})));
 }
 
+void ArchiveCalls::WorkForScript(const Reader& worker) { worker.handle_->state->of_script = true; }
+
 Status ArchiveCalls::Declare(const std::string& stream, Step step, const Declaration& declaration,
                              std::optional<Step> first_step, Timeout timeout) const {
   if (Status named = core::CheckName("stream", stream); !named) return named;

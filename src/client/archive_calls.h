@@ -67,6 +67,8 @@ class ArchiveCalls {
   };
   [[nodiscard]] Result<Reader> OpenReader(std::string stream, core::Consumer consumer,
                                           const ReaderOptions& options, const Caller& caller) const;
+  // Before the worker's first call. It ends at news, which `sluice confirm` then takes for it.
+  static void WorkForScript(const Reader& worker);
   // As Client::Declare, and says the stream's first step.
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/read_commands.h"
 #include "protocol/terms.h"
 
 namespace sluice::core {
@@ -50,6 +51,8 @@ struct GroupReleases {
   std::uint32_t subscriber_ranks = 0;
   // 1 if some rank has opened the step. For workers, how many have had it.
   std::uint32_t deliveries = 0;
+  WorkerLimits limits{};  // Of the last worker that had it,
+  bool overran = false;   // and whether it passed that time.
 };
 
 // A stream that is new here takes the record as its own. One that has a history of its own only
@@ -100,6 +103,7 @@ struct ImportStep {
   bool export_may_fit = false;  // All of it at once, as it did in the cluster that it is from.
   bool for_observers = false;   // It is the stream's `lost_to_observers`, if that is still missed.
   Step owed_end = 0;  // As in ImportStream, which leaves it to the steps if it may be refused.
+  bool is_in_doubt = false;  // Where it was exported. See core/recovery/salvage.h.
 };
 
 // It does nothing unless an import is still filling that very step.

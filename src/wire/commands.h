@@ -210,6 +210,7 @@ struct ImportStep {
   bool export_may_fit = false;
   bool for_observers = false;
   Step owed_end = 0;
+  bool is_in_doubt = false;
 };
 struct ContinueImport {
   Step step = 0;

@@ -38,6 +38,7 @@ struct StepImage {
   bool awaits_subscriber = false;
   bool is_of_origin = false;  // As core::ComesByImport says.
   bool is_lost = false;
+  bool is_in_doubt = false;
 };
 
 struct ClaimImage {

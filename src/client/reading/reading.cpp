@@ -289,7 +289,8 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
   const bool is_new = !reader.heard;
   const wire::StreamCommand resume{
       reader.stream, reader.heard ? reader.heard->epoch : liaison_.met().LastEpochOf(reader.stream),
-      wire::Resume{reader.consumer, is_new, reader.ranks, reader.of_script && !reader.blind,
+      wire::Resume{reader.consumer, is_new, reader.ranks,
+                   reader.of_script && !reader.blind && !reader.is_worker(),
                    reader.must_tell_of_job}};
   auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;

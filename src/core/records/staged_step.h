@@ -200,6 +200,7 @@ struct StagedStep {
   std::uint64_t expected_bytes = 0;
   std::uint64_t fingerprint = 0;  // 0 if an earlier release declared it.
   std::optional<Origin> origin;
+  LogIndex doubted_at = 0;     // When an import said that it was in doubt.
   std::uint64_t freed_as = 0;  // Its place among the stream's freed steps.
 
   StepRoom room;

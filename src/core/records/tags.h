@@ -275,6 +275,7 @@ struct Tags<core::StagedStep> {
     field(1120, staged.contents.batches);
     field(1235, staged.contents.fixed_sum);
     field(1320, staged.contents.fixed_counts);
+    field(1470, staged.doubted_at);
   }
 };
 

@@ -9,6 +9,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/streams/doubt.h"
 #include "core/streams/news.h"
+#include "core/streams/origin.h"
 
 namespace sluice::core {
 namespace {
@@ -89,6 +90,21 @@ void Salvage(State& state, const NewEra& next) {
   }
   if (next.accepted) state.kept_files = {state.index, state.last_generation};
   next.accepted ? GiveUpDisks(state, *next.accepted) : AwaitTheDead(state, next.disks);
+}
+
+bool IsInDoubt(const State& state, const StagedStep& staged) {
+  return staged.declared_at < state.doubted_before ||
+         staged.doubted_at > state.dormant.forgotten_at;
+}
+
+LogIndex DoubtedSince(const State& state) {
+  return std::max(state.doubted_before, state.dormant.forgotten_at + 1);
+}
+
+bool LossTellsOfDoubt(const State& state, const StagedStep& staged, const std::string& group) {
+  const Stream& stream = state.streams.at(staged.stream);
+  return stream.loss && stream.loss->Covers(stream.loss->FirstFor(group)) &&
+         (staged.declared_at < state.doubted_before || ComesByImport(stream, staged.step));
 }
 
 void PutAllInDoubt(State& state, Era era) {

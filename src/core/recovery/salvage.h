@@ -7,6 +7,8 @@
 //
 // If the operator has named the voters as gone, every complete step stays instead, and is in doubt:
 // each consumer's Next tells of that first, and so does each handle's first open of one by number.
+// An export carries that for each step, and it lasts where the step is imported until `sluice
+// forget`.
 #pragma once
 
 #include "core/records/state.h"
@@ -33,9 +35,13 @@ void Salvage(State& state, const NewEra& next);
 // clients meanwhile, so its complete steps stay. So do the files of steps that it lacks.
 void PutAllInDoubt(State& state, Era era);
 
-[[nodiscard]] inline bool IsInDoubt(const Overview& state, const StagedStep& staged) {
-  return staged.declared_at < state.doubted_before;
-}
+[[nodiscard]] bool IsInDoubt(const State& state, const StagedStep& staged);
+// The same for all steps in doubt, and never 0. It changes when a handle must be told again.
+[[nodiscard]] LogIndex DoubtedSince(const State& state);
+// Whether the group's Next tells of the step's doubt with the stream's loss. A stream that had a
+// history here has not taken the loss that came with an imported step.
+[[nodiscard]] bool LossTellsOfDoubt(const State& state, const StagedStep& staged,
+                                    const std::string& group);
 
 // They stay out of the freed steps, so that they read as lost.
 void DropAsLost(State& state, Stream& stream, const std::vector<Step>& steps);

@@ -138,7 +138,9 @@ GroupReleases ReleasesOf(const Stream& stream, const ImportStep& import, const S
   }
   return {.ranks = released.Members(),
           .gave_up = (declared || done) && found->gave_up,
-          .deliveries = found->deliveries};
+          .deliveries = found->deliveries,
+          .limits = found->limits,
+          .overran = found->overran};
 }
 
 // A rewind in this cluster has consumers discard their results, so each is due the step again,
@@ -203,8 +205,7 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
     if (!import.attempt) NoteProgress(stream, staged.GroupName(group), kMaxStep + 1);
     if (IsDueAgain(stream, staged)) continue;
     const GroupReleases exported = ReleasesOf(stream, import, staged, group);
-    NoteEarlierDeliveries(context.state, stream, staged, staged.GroupName(group),
-                          exported.deliveries);
+    NoteEarlierDeliveries(context.state, stream, staged, staged.GroupName(group), exported);
     if (!exported.gave_up) continue;
     staged.holders.groups[group].gave_up = true;
     staged.holders.groups[group].released.AddAll();
@@ -299,6 +300,11 @@ Status Apply(StreamContext& context, const ImportStep& import) {
   }
   if (live->origin && import.export_may_fit && !live->origin->export_may_fit) {
     live->origin->export_may_fit = true;
+    context.state.Touch(*live);
+  }
+  // Only once, so that a repeated import does not undo `sluice forget`.
+  if (live->origin && import.is_in_doubt && live->doubted_at == 0) {
+    live->doubted_at = context.state.index;
     context.state.Touch(*live);
   }
   if (!IsDueAgain(context.stream, *live)) AddReleases(context, *live, import);

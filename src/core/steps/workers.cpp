@@ -275,13 +275,24 @@ std::uint32_t DeliveriesOf(const State& state, const StagedStep& staged, const s
   return std::max(DeliveriesOf(claim), in_doubt ? 1U : 0U);
 }
 
+void DescribeDeliveries(const State& state, const StagedStep& staged, const std::string& group,
+                        GroupReleases& progress) {
+  progress.deliveries = DeliveriesOf(state, staged, group);
+  const Workers* const workers = FindWorkers(state.streams.at(staged.stream), group);
+  if (const Claim* const claim = FindClaim(workers, staged.step)) {
+    progress.limits = claim->limits;
+    progress.overran = claim->overran;
+  }
+}
+
 void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep& staged,
-                           const std::string& group, std::uint32_t deliveries) {
+                           const std::string& group, const GroupReleases& progress) {
   Workers* const workers = WorkersOf(stream, group);
   // Workers may have gone on since the export, in the cluster that was lost.
-  if (state.may_lack_streams) deliveries = std::max(deliveries, 1U);
+  const std::uint32_t deliveries = std::max(progress.deliveries, state.may_lack_streams ? 1U : 0U);
   if (workers == nullptr || deliveries == 0) return;
-  workers->claims[staged.step].earlier = deliveries;
+  workers->claims[staged.step] = {
+      .earlier = deliveries, .overran = progress.overran, .limits = progress.limits};
 }
 
 }  // namespace sluice::core

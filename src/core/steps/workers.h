@@ -67,8 +67,10 @@ void ForgetDeliveriesFrom(Workers& workers, Step first);
 // How many workers may have had the step. For any other group, 1 if a rank has opened it.
 [[nodiscard]] std::uint32_t DeliveriesOf(const State& state, const StagedStep& staged,
                                          const std::string& group);
-// For a step that an import brings.
+// For a step that an export takes, and that an import brings.
+void DescribeDeliveries(const State& state, const StagedStep& staged, const std::string& group,
+                        GroupReleases& progress);
 void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep& staged,
-                           const std::string& group, std::uint32_t deliveries);
+                           const std::string& group, const GroupReleases& progress);
 
 }  // namespace sluice::core

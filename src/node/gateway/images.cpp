@@ -5,6 +5,7 @@
 #include "core/budget/dormancy.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/recovery/lineage.h"
+#include "core/recovery/salvage.h"
 #include "core/rules/dormant_moves.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
@@ -30,7 +31,8 @@ wire::StepImage ImageOf(const core::State& state, const core::Stream& stream,
           .is_imported = staged.origin.has_value(),
           .awaits_subscriber = staged.holders.awaits_subscriber,
           .is_of_origin = staged.origin && core::ComesByImport(stream, staged.step),
-          .is_lost = staged.storage.lost || core::CatalogIsLost(state, staged)};
+          .is_lost = staged.storage.lost || core::CatalogIsLost(state, staged),
+          .is_in_doubt = core::IsInDoubt(state, staged)};
 }
 
 std::optional<Step> FirstConsumed(const core::EndedSteps& history, Step from) {
@@ -97,8 +99,8 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     wire::StepImage& step = image.steps.emplace_back(ImageOf(state, stream, staged));
     for (const core::GroupProgress& group : staged.holders.groups) {
       step.releases.push_back({group.released.Members(), group.gave_up, group.subscriber});
-      step.releases.back().deliveries =
-          core::DeliveriesOf(state, staged, staged.GroupName(step.releases.size() - 1));
+      core::DescribeDeliveries(state, staged, staged.GroupName(step.releases.size() - 1),
+                               step.releases.back());
       if (!group.subscriber.empty() ||
           group.released.members.size() !=
               staged.declaration().consumers[step.releases.size() - 1].ranks)

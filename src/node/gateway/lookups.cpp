@@ -49,16 +49,22 @@ void MentionDoubt(const core::State& state, const core::Stream& stream, Error& l
 }
 
 // The group's news goes to one worker only. The others hear before they take such a step, since an
-// open that failed afterwards would count as a delivery.
+// open that failed afterwards would count as a delivery. A script's cannot call again, so for it
+// the group's confirmation stands.
 Status CheckWorkerKnowsOfDoubt(const core::State& state, const core::Stream& stream,
                                const wire::Open& open, const core::StagedStep& staged) {
-  if (!stream.loss || !core::IsInDoubt(state, staged) || HasHeardOfLoss(stream, open)) return {};
+  const core::Consumer& consumer = open.pin.consumer;
+  if (!stream.loss || !core::IsInDoubt(state, staged) ||
+      !core::LossTellsOfDoubt(state, staged, consumer.group) || HasHeardOfLoss(stream, open) ||
+      (open.of_script && core::KnowsOfLoss(*stream.loss, consumer))) {
+    return {};
+  }
   return Fail({Code::kDataLost,
                fmt::format("{} is in doubt, since the ledger's lost voters may have released, "
                            "aborted or rewound it. To take such steps anyway, call again with this "
                            "worker, or run `sluice forget`",
                            staged.Name()),
-               stream.loss->FirstFor(open.pin.consumer.group)});
+               stream.loss->FirstFor(consumer.group)});
 }
 
 // Searches a stream, also one that is dormant or to which nothing has happened.
@@ -264,8 +270,9 @@ std::vector<Step> Lookups::EndedAmong(const wire::Open& open,
 
 bool Lookups::KnowsOfDoubt(const wire::Open& open, const core::StagedStep& staged) const {
   const core::Stream& stream = StreamOf(staged);
-  return open.next_after || HasHeardOfLoss(stream, open) ||
-         (stream.loss && core::KnowsOfLoss(*stream.loss, open.pin.consumer));
+  return stream.loss && core::LossTellsOfDoubt(state_, staged, open.pin.consumer.group) &&
+         (open.next_after || HasHeardOfLoss(stream, open) ||
+          core::KnowsOfLoss(*stream.loss, open.pin.consumer));
 }
 
 std::uint32_t Lookups::DeliveryFor(const wire::Open& open, const core::StagedStep& staged) const {
@@ -388,7 +395,7 @@ wire::Opened Lookups::OpenedOf(const core::StagedStep& staged, const Digest& kno
                       .life = StreamOf(staged).life,
                       .vouched_since = state_.vouched_since,
                       .fixed_sum = staged.contents.fixed_sum};
-  if (core::IsInDoubt(state_, staged)) opened.doubted_since = state_.doubted_before;
+  if (core::IsInDoubt(state_, staged)) opened.doubted_since = core::DoubtedSince(state_);
   if (opened.declaration.digest == known_declaration && !expected.empty() &&
       core::Matches(expected, staged.declaration())) {
     // All of a step's readers are answered at once, and the reader may not want it.

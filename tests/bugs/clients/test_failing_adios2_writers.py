@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, eventually, expect, wait_until
+from lab import Lab, eventually, expect, open_bug, wait_until
 from lab.adios import PLUGIN, PREFIX, Paused, adios, throws
 
 OUTPUT = "write s; begin; put t 1 0 7; end; close"
@@ -62,6 +62,15 @@ def test_adios2_part_of_job_fails_after_finalize(lab: Lab) -> None:
     said = adios("read s; all t")
     assert said[0] == "7"
     expect(throws(said, ""), f"after the model's exit code 1, its reader said {said}")
+
+
+@open_bug("adios2_part_of_job_ends_stream")
+def test_adios2_reader_of_the_job_misses_its_failure(lab: Lab, trigger: bool) -> None:
+    """The reader must end before `MPI_Finalize` does, and the exit code comes after that."""
+    cluster = lab.up()
+    read = on(0, "read s; all t; close") if trigger else ""
+    assert "failed" in adios(f"split 1; {on(1, OUTPUT)} {read} finalize; fail", 2)
+    expect(not cluster.status()["streams"][0]["closed"], "the stream ended cleanly")
 
 
 def test_a_stream_ends_for_a_reader_that_begins_in_its_writers_finalize(lab: Lab) -> None:
