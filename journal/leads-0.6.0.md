@@ -23,14 +23,19 @@ Each fix was given to a model that had not written it, for about half an hour. W
 None of these has a test yet.
 
 - **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. `HeldThread.StillCostsTheLeaseIfItIsTheKeeper` shows it every time, and fails once it is mended.
-- The simulator's seeds 42079604 and 42062111 no longer show their bugs, which are still open.
 
 ## From 30,000 new seeds
 
-These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. None is traced, and none has a test. The checker raised no wrong byte, and no loss that the faults do not explain.
+These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last two rows are from later seeds.
 
-| Seeds | What was seen | A guess |
+| Seeds | What was seen | Outcome |
 |---|---|---|
-| 63002734, 63011582, 63103299, 63105281, 63207584 | A seal gets `cancelled` for ever, because an earlier put of its step failed. In four a step is lost, and in one the ledger is full | The same was mended for aborted steps, and should be for any step that can no longer take that put |
-| 63001975 | A repair is stuck, though a node has room | It may be the known wait for a release |
-| 63102775 | A retired consumer opens a step by its number, and is told that it was aborted, as it was | The checker does not excuse that |
+| 63002734, 63011582, 63103299, 63105281, 63207584 | A seal got `cancelled` for ever | [Fixed](bugs/dropped_draft_blocks_seal.md) |
+| 63001975 | A repair was stuck, though a node had room | [Fixed](bugs/repair_trusts_the_ledgers_room.md) |
+| 63102775 | A consumer was retired, and came back after a rewind. A step that it opened by number had been aborted | The checker was wrong |
+| 64200678 | A subscriber left and joined again, and was not told of a step that had been aborted before | The checker was wrong |
+| 64200518 | An operator could not go on with one node | [Fixed](bugs/lone_survivor_cannot_remove_nodes.md) |
+
+The checker knew only the operator's aborts. But the leader aborts an overdue step that no group has to have, and tells the groups that it has then. The checker now
+notes when an unfinished step leaves the ledger so. It excuses only an open of that step by number, and a group that joined afterwards. That the step was free to go is
+checked as before.

@@ -11,7 +11,7 @@ points that changed at each step. What took the ledger past its budget was not t
 **Fix.** A rank that the stream's oldest step lacks may borrow for its lease, and then pass the budget by a third of the ledger's own share, as that step's
 puts may. To reserve a lease for each participant at admission would charge every step for ranks that nearly always have one.
 
-**Test.** `FullLedger.TakesOnlyTheWritersThatItsOldestStepLacks`. The seeds showed it at aabbf3b2, but their histories have shifted since, so they cannot
-confirm that this was their only cause.
+**Test.** `FullLedger.TakesOnlyTheWritersThatItsOldestStepLacks`. The seeds' histories have shifted since aabbf3b2. Both still fail at that commit, and both
+pass once this fix alone is added to it.
 
 **Cost.** None.

@@ -54,6 +54,13 @@ std::uint64_t FreeOrEvictable(const core::State& state, const Machine& machine) 
   return room;
 }
 
+bool IsAborted(const core::State& state, const core::StagedStep& staged) {
+  if (const core::Stream* stream = state.FindStream(staged.stream))
+    return stream->history.aborted.contains(staged.step);
+  return state.dormant.Find(staged.stream) != nullptr &&
+         core::Recall(state, staged.stream).history.aborted.contains(staged.step);
+}
+
 bool HasOnlyFilesOfEarlierEras(const Machine& machine) {
   const store::Store& store = machine.node->store();
   const core::State& state = machine.node->ledger().state();
@@ -289,6 +296,11 @@ void Checker::Advance(const core::State& state) {
   for (const auto& [name, staged] : earlier) {
     report_.Require(steps_.contains(name) || history_.MayBeGone(name),
                     "promise 3: {} was freed before all its consumers released it", staged.Name());
+    if (!steps_.contains(name) && !staged.complete() && IsAborted(state, staged) &&
+        !history_.steps.at(name).aborting) {
+      report_.Count("reached: the leader aborts a step", staged.Name());
+      history_.steps.at(name).aborted_unasked = true;
+    }
   }
   index_ = state.index;
   disks_covered_ = core::DisksThatMayBeLost(state);

@@ -58,6 +58,7 @@ struct StepHistory {
   std::set<std::string> released_by_subscribers;  // As acknowledged since each last began to leave.
   bool aborting = false;                          // The operator has asked, whatever the answer.
   std::optional<Instant> aborted_at;              // When that was acknowledged.
+  bool aborted_unasked = false;  // By the leader: it was overdue, and no group had to have it.
   bool reported_incomplete = false;
   bool reported_lost = false;  // A get or a repeated put returned kDataLost.
 };

@@ -444,7 +444,9 @@ Script Consumer::OnRefused(ReaderPtr reader, Error error) {
     if (!uses_next_ && step < stream().steps) co_await Release(reader, step, nullptr);
     co_return {};
   }
-  const bool aborted = error.code == Code::kAborted && !uses_next_ && HistoryOf(step).aborting;
+  const bool aborted =
+      error.code == Code::kAborted && !uses_next_ &&
+      (HistoryOf(step).aborting || (HistoryOf(step).aborted_unasked && !MayBeRetired()));
   const bool retired = error.code == Code::kAborted && !aborted && MayBeRetired();
   ended_ = retired || (error.code == Code::kEndOfStream && resume_at() == stream().steps);
   if (ended_) co_return {};

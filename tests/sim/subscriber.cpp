@@ -68,6 +68,11 @@ Script Subscriber::Subscribe() {
                          "a subscription from step {} begins at {} now: {}", first_, *first,
                          Doing());
   if (standing_ == Standing::kJoining && !is_awaited_) next_ = *first;
+  if (standing_ == Standing::kJoining) {
+    for (const auto& [name, step] : history().steps) {
+      if (step.aborted_unasked) aborted_before_.insert(name);
+    }
+  }
   stage().report.Count("reached: subscribed", address());
   first_ = *first;
   standing_ = Standing::kMember;
@@ -214,7 +219,7 @@ void Subscriber::RequireNoneMissedBefore(Step end) {
                           std::ranges::any_of(step.groups, &StepHistory::Group::giving_up);
     stage().report.Require(next_ % terms_.every != 0 || releasing_.contains(name) ||
                                skipped_.contains(name) || step.aborting || given_up ||
-                               history().LostInSalvage(name),
+                               aborted_before_.contains(name) || history().LostInSalvage(name),
                            "promise 3: step {} was passed over in silence: {}", next_, Doing());
   }
 }

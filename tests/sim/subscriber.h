@@ -56,6 +56,7 @@ class Subscriber final : public RankProcess {
   std::set<StepName> releasing_;  // By its last rank.
   std::set<StepName> released_;
   std::set<StepName> skipped_;
+  std::set<StepName> aborted_before_;  // By the leader, who tells only the groups that it has then.
 };
 
 }  // namespace sluice::sim

@@ -36,6 +36,12 @@ bool IsStepOver(const Error& error) {
   return error.code == Code::kAborted || error.code == Code::kAlreadyFreed;
 }
 
+// No one piece is at fault, so the error holds for their cells however those are cut.
+bool HoldsForEveryCell(const Error& error) {
+  return error.code == Code::kDataLost || error.code == Code::kRewound ||
+         error.code == Code::kFenced;
+}
+
 }  // namespace
 
 bool IsRefusalForGood(const Error& error) {
@@ -74,12 +80,15 @@ Status UnsavedPuts::Call::Begin(const std::vector<Source>& pieces, bool seals, R
 }
 
 void UnsavedPuts::Call::End(const Status& outcome) {
-  if (!outcome && (notice_ || !IsRefusalForGood(outcome.error()))) return;
-  const Bytes encoded = std::exchange(places_, {});
+  if (!outcome && !IsRefusalForGood(outcome.error())) return;
   if (!outcome && IsStepOver(outcome.error())) unsaved_.failures_.erase(step_);
-  if (!unsaved_.failures_.contains(step_)) return;
-  const Places places = Decoded(encoded);
-  outcome ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
+  if (unsaved_.HasFailures(step_)) {
+    const bool settles = outcome || HoldsForEveryCell(outcome.error());
+    const Places places = Decoded(places_);
+    settles ? unsaved_.Forget(step_, places) : unsaved_.ForgetRepeated(step_, places);
+  }
+  // A non-blocking put that was refused leaves a note of its own, until its caller has seen that.
+  if (outcome || !notice_) places_.clear();
 }
 
 Bytes UnsavedPuts::PlacesOf(const std::vector<Source>& pieces) {
@@ -99,21 +108,33 @@ void UnsavedPuts::NoteSaved(Step step, ByteView places) {
   if (HasFailures(step)) Forget(step, Decoded(places));
 }
 
-void UnsavedPuts::NoteFailed(Step step, ByteView places) {
+void UnsavedPuts::NoteFailed(Step step, ByteView places, bool is_of_many) {
   if (!places.empty())
-    failures_.emplace(step, Failure{Decoded(places), std::make_shared<Notice>()});
+    failures_.emplace(step, Failure{Decoded(places), std::make_shared<Notice>(), is_of_many});
 }
 
 void UnsavedPuts::ForgetRepeated(Step step, const Places& places) {
+  const auto has = [](const std::vector<Box>& boxes) {
+    return [&boxes](const Box& box) {
+      return std::ranges::binary_search(boxes, CornersOf(box), {}, CornersOf);
+    };
+  };
   const auto is_repeated = [&](const Places::value_type& unsaved) {
     const auto repeat = places.find(unsaved.first);
-    return repeat != places.end() && std::ranges::all_of(unsaved.second, [&](const Box& box) {
-             return std::ranges::binary_search(repeat->second, CornersOf(box), {}, CornersOf);
-           });
+    return repeat != places.end() && std::ranges::all_of(unsaved.second, has(repeat->second));
   };
-  std::erase_if(failures_, [&](const auto& failure) {
-    return failure.first == step && std::ranges::all_of(failure.second.places, is_repeated);
-  });
+  for (auto [entry, end] = failures_.equal_range(step); entry != end;) {
+    Places& unsaved = entry->second.places;
+    if (entry->second.is_of_many) {
+      for (const auto& [array, boxes] : places) {
+        const auto own = unsaved.find(array);
+        if (own == unsaved.end()) continue;
+        std::erase_if(own->second, has(boxes));
+        if (own->second.empty()) unsaved.erase(own);
+      }
+    }
+    entry = std::ranges::all_of(unsaved, is_repeated) ? failures_.erase(entry) : std::next(entry);
+  }
 }
 
 void UnsavedPuts::NoteSeen(Notice& notice, const Error& error) const {

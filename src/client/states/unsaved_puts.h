@@ -49,7 +49,8 @@ class UnsavedPuts {
   // These are for puts that have no Call. The places of several may be joined.
   [[nodiscard]] static Bytes PlacesOf(const std::vector<Source>& pieces);
   void NoteSaved(Step step, ByteView places);
-  void NoteFailed(Step step, ByteView places);
+  // With `is_of_many`, each piece was a put of its own.
+  void NoteFailed(Step step, ByteView places, bool is_of_many);
 
   [[nodiscard]] bool HasFailures(Step step) const { return failures_.contains(step); }
   // The put's caller has been given its error.
@@ -63,6 +64,7 @@ class UnsavedPuts {
   struct Failure {
     Places places;
     std::shared_ptr<const Notice> notice;
+    bool is_of_many = false;
   };
 
   [[nodiscard]] static Places Decoded(ByteView encoded);

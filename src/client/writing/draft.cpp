@@ -267,7 +267,8 @@ void DraftState::FreeSaved(UnsavedPuts& unsaved) {
 void DraftState::NoteUnsavedIn(UnsavedPuts& unsaved) const {
   const std::scoped_lock lock(mutex_);
   for (const Held& held : held_) {
-    if (!held.call.saved && held.call.valid) unsaved.NoteFailed(step_, held.Places());
+    if (held.call.saved || !held.call.valid) continue;
+    unsaved.NoteFailed(step_, held.Places(), /*is_of_many=*/held.call.bundle != nullptr);
   }
 }
 

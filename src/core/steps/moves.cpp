@@ -167,6 +167,11 @@ bool CanTake(const Overview& state, const StagedStep& staged, const PlacementVie
   return !Sheds(staged, node) && CanAdopt(state, placement, fragment, node);
 }
 
+bool HasRoomFor(const Node& node, std::uint64_t bytes, bool onto_flash) {
+  return node.memory_used() + bytes <= node.info.memory_bytes &&
+         (!onto_flash || HasFlashFor(node, bytes));
+}
+
 NodeId AdopterOf(const Overview& state, const StagedStep& staged, const PlacementView& placement,
                  std::uint32_t fragment, std::uint64_t round, bool onto_flash) {
   // Scattered guesses spread repair over all nodes; walking on from the last one finds any. A node
@@ -180,9 +185,7 @@ NodeId AdopterOf(const Overview& state, const StagedStep& staged, const Placemen
   for (std::uint64_t tries = 0; tries < guesses + state.nodes.size(); ++tries) {
     const std::uint64_t guess = HashOf(placement.put, std::size_t{fragment}, tries);
     place = (tries < guesses ? guess % state.nodes.size() + round : place + 1) % state.nodes.size();
-    const Node& node = state.nodes[place];
-    if (node.memory_used() + bytes <= node.info.memory_bytes &&
-        (!onto_flash || HasFlashFor(node, bytes)) &&
+    if (HasRoomFor(state.nodes[place], bytes, onto_flash) &&
         CanTake(state, staged, placement, fragment, place)) {
       if (!racks_may_do || CompanyOf(state, placement, fragment, place) == Company::kApart) {
         return place;

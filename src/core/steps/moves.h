@@ -26,6 +26,8 @@ namespace sluice::core {
 // Whether `node` could take such a fragment, room aside.
 [[nodiscard]] bool CanTake(const Overview& state, const StagedStep& staged,
                            const PlacementView& placement, std::uint32_t fragment, NodeId node);
+// By the ledger's count, which may be too high or too low.
+[[nodiscard]] bool HasRoomFor(const Node& node, std::uint64_t bytes, bool onto_flash);
 // The one node that should take it, the same on every replica; kNoNode if none that can has
 // room, which `onto_flash` means on flash too. Within as many rounds as there are
 // nodes, each that can has had its turn.

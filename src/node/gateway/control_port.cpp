@@ -215,7 +215,10 @@ class ControlPort::Connection final : public io::Receiver {
     // A call that may wait for other clients must not keep their requests out meanwhile.
     constexpr bool kIsCommand = std::is_same_v<What, wire::StreamCommand>;
     Gateway::Answer answer = AnswerTo(id, std::move(what), deadline);
-    Start(id, unattested_ ? Attested(std::move(answer), deadline) : std::move(answer),
+    // Nodes that are gone can be removed though too few disks are left for anything to last.
+    constexpr bool kLasts =
+        !std::is_same_v<What, wire::Remove> && !std::is_same_v<What, wire::Barrier>;
+    Start(id, unattested_ ? Attested(std::move(answer), kLasts, deadline) : std::move(answer),
           kIsCommand ? std::move(room_) : nullptr);
   }
 
@@ -246,11 +249,14 @@ class ControlPort::Connection final : public io::Receiver {
     co_return co_await answer;
   }
 
-  Gateway::Answer Attested(Gateway::Answer answer, Instant deadline) {
-    auto attesting = parts_.gateway.Serve(core::Attest{unattested_.value()}, deadline);
+  // Unless that `lasts`, the client's next call is attested again.
+  Gateway::Answer Attested(Gateway::Answer answer, bool lasts, Instant deadline) {
+    const core::Attest attest{unattested_.value()};
+    auto attesting = lasts ? parts_.gateway.Serve(attest, deadline)
+                           : parts_.gateway.Serve(core::Command(attest), deadline);
     wire::Reply::What attested = co_await attesting;
     if (std::holds_alternative<Error>(attested)) co_return attested;
-    unattested_.reset();
+    if (lasts) unattested_.reset();
     co_return co_await answer;
   }
 

@@ -83,6 +83,15 @@ bool Revives(const core::Stream& stream, const core::StagedStep& staged, Rank ra
          (staged.fill.expired && !staged.fill.late && !(staged.room.reservation && asked_ledger));
 }
 
+Error WhyNotOnDisk(const core::Overview& state) {
+  const auto is_left = [](const core::Node& node) { return !node.dead && !node.removed; };
+  const bool are_few = core::DiskSpread(state, is_left).size() <= core::DisksThatMayBeLost(state);
+  return {Code::kUnavailable,
+          fmt::format("the call waits for the nodes to write the ledger to their own folders; {}",
+                      are_few ? "too few are left for that to last, so start or add others"
+                              : "if it goes on, see their logs for a full or failing disk")};
+}
+
 }  // namespace
 
 // A pin taken for a client, which ends unless the client is told of it.
@@ -210,11 +219,7 @@ Gateway::Answer Gateway::OnceOnDisk(LogIndex entry, wire::Reply::What answer, Lo
                                     Instant deadline) {
   const Instant give_up_at = std::max(deadline, self_.loop.Now() + kLeastDiskPatience);
   while (!core::MayAcknowledge(state_, entry)) {
-    if (self_.loop.Now() >= give_up_at) {
-      co_return Error{Code::kUnavailable,
-                      "the call waits for the nodes to write the ledger to their own folders; if "
-                      "it goes on, see their logs for a full or failing disk"};
-    }
+    if (self_.loop.Now() >= give_up_at) co_return WhyNotOnDisk(state_);
     auto written = Changed(kDiskSleepers, give_up_at);
     co_await written;
   }

@@ -13,6 +13,8 @@ namespace {
 
 // An adopter may be cut off, or full of strays.
 constexpr Duration kAdoptionRound = 5s;
+// From then on, the nodes in which the ledger sees room may all be unable to use it.
+constexpr std::uint64_t kRoundsOnTheLedgersWord = 2;
 
 // What a sweep does takes about as long as counting so many fragments.
 constexpr std::size_t kStepCost = 16;
@@ -254,11 +256,16 @@ NodeId RepairPlanner::AdopterOf(const core::StagedStep& staged,
   if (adopter == kNoNode && wants_flash && !needs_flash) {
     adopter = core::AdopterOf(state_, staged, placement, fragment, round, false);
   }
-  if (adopter != kNoNode) return adopter;
-  // The ledger sees no room anywhere. But stores evict whole fragments, so this one may have more.
-  const NodeUsage usage = store_.Usage();
   const std::uint64_t bytes = StoredBytes(placement.Length(fragment));
-  return usage.memory_used + bytes <= usage.memory_capacity ? self_.id() : kNoNode;
+  // A node in which the ledger sees room has its own round.
+  const bool is_overlooked = round >= kRoundsOnTheLedgersWord &&
+                             !core::HasRoomFor(state_.nodes[self_.id()], bytes, needs_flash) &&
+                             core::Misplaced(state_, placement, fragment);
+  if (adopter != kNoNode && !is_overlooked) return adopter;
+  // The ledger sees no room here. But stores evict whole fragments, and flash may lack steps that
+  // are due there, so this node may have more.
+  const NodeUsage usage = store_.Usage();
+  return usage.memory_used + bytes <= usage.memory_capacity ? self_.id() : adopter;
 }
 
 }  // namespace sluice::node

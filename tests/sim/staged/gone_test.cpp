@@ -70,6 +70,26 @@ class GoneTest : public Mislaid {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GoneTest, testing::Range<std::uint64_t>(1, 4));
 
+// The operator's client has seen entries that the survivor has not.
+TEST_P(GoneTest, ALoneSurvivorLetsTheOthersGoAndAsksForCompany) {
+  StartWithSmallSteps(5);
+  const NodeId survivor = (user().Gateway().id + 1) % 5;
+  Nodes gone = All();
+  std::erase(gone, survivor);
+  world().network().Isolate(machine(survivor).address);
+  world().RunFor(10s);
+  Must(Put(kBacklog));
+  PowerOff(gone);
+  world().network().Heal();
+  world().RunFor(5s);
+
+  EXPECT_TRUE(Ok(GoOnWithout(gone)));
+  EXPECT_TRUE(FailsWith(user().Wait(user().StartOpenWriter("t", 0, 5s)), Code::kUnavailable,
+                        "start or add others"));
+  for (const char* host : {"late5", "late6"}) cluster().Start(cluster().Add(host));
+  EXPECT_TRUE(Ok(user().Wait(user().StartOpenWriter("t"))));
+}
+
 TEST_P(GoneTest, WithoutMostVotersItServesSoonAndKeepsWhatIsWhole) {
   for (const auto& [nodes, count] : {std::pair(9U, 3U), {9U, 5U}, {5U, 3U}}) {
     StartWithSmallSteps(nodes);

@@ -1,4 +1,5 @@
 // Steps on flash outlive a reboot of every host, however their fragments have moved before it.
+#include "core/cluster/room.h"
 #include "sim/staged/backlog.h"
 
 namespace sluice::sim {
@@ -64,6 +65,26 @@ TEST_P(FlashMovesTest, ADrainWaitsForFlashToTakeWhatWasOnFlash) {
   ASSERT_TRUE(Leaves(3));
   Reboot(All());
   ExpectKept(evicted);
+}
+
+// The ledger sees room on every flash but one, and that is the only one that has any.
+TEST_P(FlashMovesTest, ADrainFindsFlashThatTheLedgerCountsAsFull) {
+  Start(5);
+  values_ *= 2;  // The files' padding must fit in the tenth that the ledger leaves.
+  for (Step step = 0; step < kBacklog; ++step) Must(Put(step));
+  const Steps kept = ReleaseAllButOne(Evicted());
+  const NodeId holder = TwoHolders(*kept.begin()).front();
+  const std::uint64_t leaving = StateOf(0).nodes[holder].stored_bytes;
+  Machine& spare = cluster().Add("late5");
+  spare.flash_bytes = leaving / 10 * 11;
+  cluster().Start(spare);
+  world().RunFor(5s);
+  ASSERT_FALSE(core::HasFlashFor(StateOf(0).nodes[5], leaving));
+  FillFlash({0, 1, 2, 3, 4});
+  Must(Drain(holder));
+  ASSERT_TRUE(world().RunUntil([&] { return machine(holder).gone; }, 300s));
+  Reboot(All());
+  ExpectReadable(kept);
 }
 
 TEST_P(FlashMovesTest, AStepThatIsBeingReadStaysOnFlashThroughDrains) {
