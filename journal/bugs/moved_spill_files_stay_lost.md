@@ -9,16 +9,20 @@ until those nodes restarted.
 whose last record had been discarded was removed by name, which would have deleted one that returned just then.
 
 **Fix.** A node [remembers](../../src/store/flash/absent_files.h) each file that has vanished, and never removes it. It looks for a few of them twice a second.
-A read of a fragment that such a file may hold looks first, so the very next get succeeds. A file counts as back once all its records verify.
-It is then read as at a start.
+A read of a fragment that such a file may hold looks first, so the very next get succeeds. A file that is back is read as at a start.
 
 At first it was enough that the last page could be read. But some copies give a file its length before its bytes. With 46 such files on real disks, the
-nodes took them back half filled, and then deleted them all, so 16 steps stayed lost. A file that is not yet filled is now left alone, and read again after
-a quarter of the time that it has been so, or a minute at most. One that returns damaged thus waits for a restart.
+nodes took them back half filled, and then deleted them all, so 16 steps stayed lost. Leaving a file alone until all its records verified mended that, but
+one damaged record then hid the rest until a restart.
+
+Nothing tells damage from a copy that has paused, and nothing needs to, since serving and deleting are separate questions. The sound records serve at once. The file
+still counts as absent, so it is never deleted, and is read again after a quarter of the time that it has been so, or a minute at most. A damaged one thus stays on the
+device until the next start.
 
 | Option | Why not |
 |---|---|
 | Call a vanished file unreadable, and never lost | Readers of files that were really deleted would wait for ever |
+| Take a file that has not changed for some minutes for damaged | A copy may pause for longer, and the file would be deleted under it |
 | Only look now and then | The answer would stay wrong for that long |
 | List the folder at each miss | That costs a `stat` for every file, and repair misses every fragment |
 

@@ -408,7 +408,10 @@ Status SegmentFiles::ReadFile(const File& file, std::uint64_t offset, ByteSpan i
   const Status opened = into.empty() ? read : directory_.Read(file.name, 0, {});
   // One that opens and is whole has come back between the two reads.
   const bool vanished = opened ? IsWhole(file) : opened.error().code == Code::kDataLost;
-  if (vanished && file.number != 0) absent_.Add(file);
+  if (vanished && file.number != 0) {
+    absent_.Add(file);
+    unfilled_.erase(file.name);
+  }
   return read;
 }
 
@@ -423,11 +426,7 @@ void SegmentFiles::LookForAbsent() {
   absent_.TakeInTurn(std::bind_front(&SegmentFiles::Readmit, this));
 }
 
-bool SegmentFiles::IsFilled(const File& file) {
-  constexpr Duration kLongestPause = 1min;
-  const Instant now = loop_.Now();
-  Unfilled& seen = unfilled_.try_emplace(file.name, Unfilled{now, now}).first->second;
-  if (now < seen.look_at) return false;
+std::uint64_t SegmentFiles::SoundBytesOf(const File& file) {
   const ByteSpan contents = buffer_.bytes().first(UsableBytes(file.bytes));
   transferred_ += contents.size();
   const auto records = directory_.Read(file.name, 0, contents).and_then([&] {
@@ -437,17 +436,35 @@ bool SegmentFiles::IsFilled(const File& file) {
   if (records) {
     for (const SegmentRecord& record : *records) sound += StoredBytes(record.length);
   }
-  if (sound > 0 && SegmentBytesFor(sound) >= contents.size()) {
-    unfilled_.erase(file.name);
-    return true;
-  }
-  // It may be damaged for good.
-  seen.look_at = now + std::min(kLongestPause, (now - seen.since) / 4);
-  return false;
+  return sound;
 }
 
+// A copy may give a file its full length before its bytes, and nothing tells that from damage. So
+// the sound records serve at once, but the file counts as absent while any is not.
 bool SegmentFiles::Readmit(const File& file) {
-  if (!IsWhole(file) || !IsFilled(file)) return false;
+  constexpr Duration kLongestPause = 1min;
+  if (!IsWhole(file)) {
+    unfilled_.erase(file.name);
+    return false;
+  }
+  const Instant now = loop_.Now();
+  Unfilled& seen = unfilled_.try_emplace(file.name, Unfilled{now, now}).first->second;
+  if (now < seen.look_at) return false;
+  const std::uint64_t sound = SoundBytesOf(file);
+  const bool filled = sound > 0 && SegmentBytesFor(sound) >= UsableBytes(file.bytes);
+  if (sound > 0 && sound != seen.taken_bytes) {
+    if (!QueueUnread(file)) return false;
+    seen.taken_bytes = sound;
+  }
+  if (filled) {
+    unfilled_.erase(file.name);
+  } else {
+    seen.look_at = now + std::min(kLongestPause, (now - seen.since) / 4);
+  }
+  return filled;
+}
+
+bool SegmentFiles::QueueUnread(const File& file) {
   CollectDeadSegments();
   if (files_.contains(file.number)) {
     if (!index_.HoldSegment(file.number)) return false;  // It has just died, or is yet to be read.

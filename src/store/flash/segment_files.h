@@ -86,6 +86,7 @@ class SegmentFiles {
   struct Unfilled {
     Instant since;
     Instant look_at;
+    std::uint64_t taken_bytes = 0;  // Of the records that were sound when it was last taken back.
   };
   struct Garbage {
     File file;
@@ -120,10 +121,11 @@ class SegmentFiles {
   // Only opens it, to note whether it is missing.
   void LookFor(const File& file);
   [[nodiscard]] bool IsWhole(const File& file);
-  // Whether all its records verify. A copy may give a file its full length before its bytes.
-  [[nodiscard]] bool IsFilled(const File& file);
-  // Queues an absent file for RecoverMore, if all of it is there again.
+  // The StoredBytes of its records that verify.
+  [[nodiscard]] std::uint64_t SoundBytesOf(const File& file);
+  // Has RecoverMore take back what an absent file holds. Returns whether all of it is there again.
   [[nodiscard]] bool Readmit(const File& file);
+  [[nodiscard]] bool QueueUnread(const File& file);
   void CollectDeadSegments();
   void NoteError(const Error& error);
   template <class T>

@@ -180,6 +180,18 @@ TEST_P(MovedFilesTest, TheyMayHaveTheirFullLengthLongBeforeTheirBytes) {
   ExpectProtected(evicted);
 }
 
+TEST_P(MovedFilesTest, ADamagedRecordDoesNotHideTheOthers) {
+  const Steps evicted = MoveAway(10s);
+  // The first record of each file on one node, and the last on the other.
+  for (auto& [name, contents] : moved_.at(3).files()) contents.at(2 * kBlockBytes) ^= std::byte{1};
+  for (auto& [name, contents] : moved_.at(4).files()) {
+    contents.at(contents.size() - 2 * kBlockBytes) ^= std::byte{1};
+  }
+  for (auto& [node, flash] : moved_) machine(node).disk.flash.files().merge(flash.files());
+  world().RunFor(30s);
+  ExpectProtected(evicted);
+}
+
 TEST_P(MovedFilesTest, TheyGoWithTheirSteps) {
   MoveAwayAndBack(30s);
   user().Administer("s", wire::Rewind{0});
