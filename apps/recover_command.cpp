@@ -90,7 +90,7 @@ class Recover {
   }
 
   Status Run() {
-    const auto client = connection_.Connect();
+    const auto client = connection_.ConnectPastSilentNodes();
     if (!client) return Fail(client.error());
     // Voters whose ledgers differ give no status, however long it waits.
     const Timeout all = connection_.Remaining();

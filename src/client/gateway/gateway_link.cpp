@@ -286,6 +286,7 @@ Address GatewayLink::Choose() {
 }
 
 void GatewayLink::ConnectWithin(Timeout left) {
+  hurried_ = left >= 2 * kLeastPatience && left <= kFirstPatience / 2;
   if (left < duration_cast<Timeout>(2 * patience_))
     patience_ = std::max<Duration>(left / 2, kLeastPatience);
 }
@@ -390,8 +391,8 @@ void GatewayLink::Watch(Duration period) {
   if (scouts_.Answered().value_or(address_) != address_) return MoveOn("does not answer");
   // Other calls need most voters, so that trying nodes in turn soon finds one.
   const bool any_will_do = !std::ranges::all_of(std::views::values(asked_), &Asked::needs_leader);
-  if (any_will_do && silences_ >= kSilencesBeforeScouting && !scouts_.Answered() &&
-      now - scouted_at_ >= kFirstPatience) {
+  const bool turns_are_slow = silences_ >= kSilencesBeforeScouting || (hurried_ && !ever_answered_);
+  if (any_will_do && turns_are_slow && !scouts_.Answered() && now - scouted_at_ >= kFirstPatience) {
     scouts_.SendOut(loop_, cluster_);
     scouted_at_ = now;
   }

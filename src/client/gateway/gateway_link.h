@@ -65,7 +65,7 @@ class GatewayLink final : private io::Receiver {
   // Sends a request whose reply, or loss, does not matter.
   void Tell(wire::Request::What what);
   void MoveOn(std::string_view why);
-  // Leaves time for a second node, if the first is silent.
+  // Leaves time for a second node, if the first is silent. With none for a third, it calls several.
   void ConnectWithin(Timeout left);
   // Takes news of which nodes are shunned, from another node.
   void Heed(wire::Shunning shunning);
@@ -132,6 +132,7 @@ class GatewayLink final : private io::Receiver {
   ClusterMap map_;
   wire::Shunning shunning_;
   core::Landmark seen_;
+  bool hurried_ = false;
   bool ever_answered_ = false;
   std::vector<Address> silent_;     // Until then.
   std::vector<Address> tried_;      // Those, and the ones that have refused.
