@@ -43,8 +43,8 @@ def address(host: int) -> str:
     return f"198.18.1.{host + 1}"
 
 
-def add_host(host: int, gbit: int) -> None:
-    cap = f"root tbf rate {gbit}gbit burst 256kb limit 4mb"
+def add_host(host: int, gbit: int, queue_mib: int = 4) -> None:
+    cap = f"root tbf rate {gbit}gbit burst 256kb limit {queue_mib}mb"
     sh(f"""ip netns add h{host}
         ip link add v{host} mtu 9000 type veth peer name eth0 mtu 9000 netns h{host}
         ip addr add 198.18.0.1/32 dev v{host}; ip link set v{host} up
@@ -86,6 +86,14 @@ def calm_stalls(bench: str, sizes_kib: list[int]) -> dict[str, Any]:
     return stalls
 
 
+def go_on_without(gone: list[int]) -> dict[str, float]:
+    consented = time.monotonic()
+    sh(f"sluice recover --accept-loss --gone {','.join(map(str, gone))}")
+    sh("sluice declare next 0 --bytes 1 --participants 1 --consumers 1")
+    sh("printf x | sluice put next 0 - --participant 0 --offset 0")
+    return {"consent_to_put_s": round(time.monotonic() - consented, 2)}
+
+
 def trial(options: argparse.Namespace, stripes: list[str]) -> None:
     hosts = range(options.hosts)
     rack_of = [host * RACKS // len(hosts) for host in hosts]
@@ -110,14 +118,23 @@ def trial(options: argparse.Namespace, stripes: list[str]) -> None:
     model = subprocess.Popen(bench.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     time.sleep(5)
     leader = next(node["id"] for node in status()["nodes"] if node["leader"])
+    voters = [node["id"] for node in status()["nodes"] if node["voter"] and node["id"] != leader]
     in_rack = [host for host in hosts if rack_of[host] == rack_of[leader]]
-    victims = {"host": [leader], "two": in_rack[:2], "rack": in_rack}[options.lose]
+    losses = {"host": [leader], "two": in_rack[:2], "rack": in_rack, "voters": [leader, *voters[:2]]}
+    victims = losses[options.lose]
     cut_off(victims)
     for host in victims:
         nodes[host].kill()
     asked = time.monotonic()
     status()
     figures: dict[str, Any] = {"status_s": round(time.monotonic() - asked, 2)}
+    if options.lose == "voters":
+        print(json.dumps(figures | go_on_without(victims)))
+        return
+    if options.lose == "host" and not options.back_after:
+        while not status()["protected"]:
+            time.sleep(0.1)
+        figures["protected_s"] = round(time.monotonic() - asked, 1)
     if options.back_after:
         time.sleep(options.back_after)
         sh("nft delete table ip site")
@@ -136,7 +153,7 @@ def trial(options: argparse.Namespace, stripes: list[str]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--hosts", type=int, default=12)
-    parser.add_argument("--lose", choices=("host", "two", "rack"), default="rack")
+    parser.add_argument("--lose", choices=("host", "two", "rack", "voters"), default="rack")
     parser.add_argument("--back-after", type=float, help="seconds [default: never]")
     parser.add_argument(
         "--calm", type=int, nargs="+", metavar="KIB", help="no fault: time puts of these sizes"

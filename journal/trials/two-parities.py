@@ -1,7 +1,8 @@
 """The stall with 8+1 and with 16+2 on 24 emulated hosts, by turns. As root, from a built checkout.
 
 The argument is the cap on the model's link in Gbit/s. Each line gives the median and the p99 in ms
-for each way. $SLUICE_CUT needs ../alternatives/equal-bytes-cut.patch.
+for each way, and the packets that the model's link dropped. $QUEUE_MIB sets each link's queue.
+The third way needs ../alternatives/equal-bytes-cut.patch.
 """
 
 import json
@@ -36,11 +37,15 @@ sizes = dict(ranks=16, variables=300, cells=40, steps=14, ways=list(calls.WAYS),
 print(json.dumps(calls.measure(argparse.Namespace(**sizes))))"""
 
 
+def dropped() -> int:
+    return json.loads(sh(f"tc -n h{MODEL} -s -j qdisc show dev eth0"))[0]["drops"]
+
+
 def trial(gbit: int) -> None:
     sh("""mount -t tmpfs none /dev/shm; mount -t tmpfs none /run; ip link set lo up
         ip addr add 198.18.0.1/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward""")
     for host in (*HOSTS, MODEL):
-        add_host(host, gbit)
+        add_host(host, gbit, int(os.environ.get("QUEUE_MIB", "4")))
     for port, (name, stripes) in zip((7000, 7100), STRIPES.items(), strict=True):
         sh(f"sluice init --dir {name} {stripes} " + " ".join(f"{address(h)}:{port}" for h in HOSTS))
         for host in HOSTS:
@@ -67,9 +72,11 @@ def trial(gbit: int) -> None:
             run = f"ip netns exec h{MODEL} env SLUICE_CLUSTER={cluster}/cluster.json {setting}"
             if name in WORKLOADS:
                 bench = f"sluice bench workload.json --json --watch 0 --cluster {cluster}/cluster.json"
+                before = dropped()
                 report = json.loads(sh(f"{run} {bench} 2>/dev/null"))
                 assert report["verified"], report
                 rows.setdefault(name, {})[way] = "{p50:.2f}/{p99:.1f}".format(**report["stall_ms"])
+                rows[name][way] += f"/{dropped() - before}"
             else:
                 for call, cost in json.loads(sh(f"{run} {sys.executable} calls_trial.py")).items():
                     rows.setdefault(call.split("-")[0], {})[way] = f"{cost['stall_ms']:.2f}"
