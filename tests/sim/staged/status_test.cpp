@@ -112,6 +112,21 @@ TEST_F(StatusTest, ACrashedNodeIsNotWaitedFor) {
   EXPECT_LT(rig_.world.Now() - asked_at, 500ms);
 }
 
+TEST_F(StatusTest, AHurriedClientFindsTheOneNodeThatAnswers) {
+  for (const NodeId node : {0, 1, 3, 4}) rig_.world.network().Isolate(machine(node).address);
+  const auto source = [&]() -> Result<wire::ClusterFile> { return rig_.cluster.file(); };
+  for (int tried = 0; tried < 10; ++tried) {
+    Process& process = rig_.world.Spawn(fmt::format("user{}", tried));
+    client::Session session(process.loop(), source, process.host());
+    std::optional<Status> connected;
+    const auto call = session.Run<void>(
+        400ms, [&](client::Tries& tries) { return session.Connect(tries); },
+        [&](Status ended) { connected = std::move(ended); });
+    EXPECT_TRUE(rig_.world.RunUntil([&] { return connected.has_value(); }, 5s) && *connected);
+    process.Kill();
+  }
+}
+
 TEST_F(StatusTest, NamesTheVotersThatAreAwaitedAlsoWhenTheFirstNodeIsEmpty) {
   Wipe(0);
   for (const NodeId node : {3, 4}) rig_.cluster.Kill(machine(node));
