@@ -71,4 +71,4 @@ not help there. The ledger cannot tell this cluster from one that began on one h
 
 ## Not built
 
-The partial fix for rebooted voters, in which holders note a consumer's first get, was not tried. A salvage with no operator still keeps no step in memory.
+The partial fix for rebooted voters, in which holders note a consumer's first get, [failed its trial](bugs/k07_reboot_drops_surviving_steps.md#a-third-try-holders-note-a-get). A salvage with no operator still keeps no step in memory.

@@ -16,6 +16,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [cost-per-byte/always-hand-off.patch](cost-per-byte/always-hand-off.patch) | `e0efc64` | [client-threads](../client-threads.md) |
 | [cost-per-byte/kept-and-larger-pipes.patch](cost-per-byte/kept-and-larger-pipes.patch) | `2b188c7` | [lending](../lending.md) |
 | [cost-per-byte/sockets-windows-and-scheduling.patch](cost-per-byte/sockets-windows-and-scheduling.patch) | `c18fcce` | [cost-per-byte](../cost-per-byte.md) |
+| [equal-bytes-cut.patch](equal-bytes-cut.patch) | `e1cc6f5` | [racks](../racks.md) |
 | [evict-after-15-s.patch](evict-after-15-s.patch) | `768703e` | [eviction-debt](../eviction-debt.md) |
 | [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
 | [packing/choice-switches.patch](packing/choice-switches.patch) | `59448f2` | [packing](../packing.md) |

@@ -60,7 +60,23 @@ So the change is wrong, and no soak was run. In the last row the survivors diffe
 | Commit releases on four voters of five | Two voters down would stop all releases, and four rebooted lose the steps again |
 
 A second reader, a model, accepted steps 1 to 3 but not step 4. Survivors need only know that a release may have happened. Holders could remember serving a get, and a salvage could keep
-the steps that nobody had opened, so that only a release or abort with no get before it would wait. That was not built.
+the steps that nobody had opened, so that only a release or abort with no get before it would wait.
+
+## A third try: holders note a get
+
+Before building notes, [a trial](../trials/noted_gets.cpp) asked what perfect ones would give. The salvage keeps every complete step, and a holder that sent bytes in a get counts as
+having noted it. Five steps are unread. Five are read, and then released while the leader and two other voters are cut off, which then reboot. Each row has 10 seeds, so 50 steps of each kind.
+
+| Nodes | Steps | Unread ones saved | Released ones that come back with no notes | With notes | Releases that too few holders foresee |
+|--:|---|--:|--:|--:|--:|
+| 9 | 4 KB, mirrored | 50 | 46 | **10** | **50** |
+| 9 | 64 KB, striped | 0 | 0 | 0 | 0 |
+| 24 | The same | 35 | 40 | 0 | 0 |
+| 24 | The same, of which 400 bytes are read | 35 | 39 | 0 | **50** |
+
+Notes suffice where a reader takes whole stripes. But a get of a mirror, or a thin one, reaches one holder, and that may be one that reboots while the step stays whole. Ten released steps came back so, and
+in the last row only luck prevented it. Each such release would have to wait for a disk or a second holder, which is the first try's wait again, on just the small steps that gain most. Sending each get's note to a second
+holder moves that wait into the get. Notes must also follow fragments through repair, and outlast a restart. So nothing was built, and no real processes were run.
 
 The gain would be small in any case. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/recovery.md#salvage).
 
