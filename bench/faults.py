@@ -120,7 +120,12 @@ def trial(options: argparse.Namespace, stripes: list[str]) -> None:
     leader = next(node["id"] for node in status()["nodes"] if node["leader"])
     voters = [node["id"] for node in status()["nodes"] if node["voter"] and node["id"] != leader]
     in_rack = [host for host in hosts if rack_of[host] == rack_of[leader]]
-    losses = {"host": [leader], "two": in_rack[:2], "rack": in_rack, "voters": [leader, *voters[:2]]}
+    losses = {
+        "host": [leader],
+        "two": in_rack[:2],
+        "rack": in_rack,
+        "voters": [leader, *voters[:2]],
+    }
     victims = losses[options.lose]
     cut_off(victims)
     for host in victims:

@@ -61,7 +61,8 @@ class NotedGets : public Backlog {
     Must(user().Wait(user().Start(User::kPatience, &client::Session::Get, open, part)));
     user().session().Abandon(*open);
     Nodes serving = All();
-    std::erase_if(serving, [&](NodeId id) { return machine(id).node->Usage().sent_bytes == before[id]; });
+    std::erase_if(serving,
+                  [&](NodeId id) { return machine(id).node->Usage().sent_bytes == before[id]; });
     return serving;
   }
 };

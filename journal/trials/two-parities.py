@@ -71,7 +71,9 @@ def trial(gbit: int) -> None:
             cluster, setting = WAYS[way]
             run = f"ip netns exec h{MODEL} env SLUICE_CLUSTER={cluster}/cluster.json {setting}"
             if name in WORKLOADS:
-                bench = f"sluice bench workload.json --json --watch 0 --cluster {cluster}/cluster.json"
+                bench = (
+                    f"sluice bench workload.json --json --watch 0 --cluster {cluster}/cluster.json"
+                )
                 before = dropped()
                 report = json.loads(sh(f"{run} {bench} 2>/dev/null"))
                 assert report["verified"], report
