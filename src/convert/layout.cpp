@@ -18,10 +18,14 @@ namespace {
 
 using archive::TextAttribute;
 
+void Remove(ArraySpec& array, std::string_view name) {
+  std::erase_if(array.attributes, [&](const Attribute& each) { return each.name == name; });
+}
+
 // An empty one removes the attribute.
 void SetText(ArraySpec& array, const std::string& name, const std::string& text) {
   if (text == TextAttribute(array, name)) return;
-  std::erase_if(array.attributes, [&](const Attribute& each) { return each.name == name; });
+  Remove(array, name);
   if (!text.empty()) array.attributes.push_back(Attribute::Of(name, text));
 }
 
@@ -75,7 +79,11 @@ class Planner {
         SetText(shown, "cdi", "ignore");  // CDO would see a field.
       if (counts_steps && source_.archive()->rows.back().last <= INT32_MAX)
         shown.dtype = DType::kInt32;
-      return Column{array, {shown, is_axis}, only_row, shown.dtype != array.dtype};
+      if (!shown.fixed) Remove(shown, "actual_range");  // It was that of other rows.
+      const std::optional<Scaling> scaling = ScalingToApply(array);
+      if (scaling) Remove(shown, "scale_factor");
+      if (scaling) Remove(shown, "add_offset");
+      return Column{array, {shown, is_axis}, only_row, shown.dtype != array.dtype, scaling};
     });
   }
 
@@ -92,6 +100,19 @@ class Planner {
            std::ranges::any_of(source_.archive()->shown.variables, [&](const auto& each) {
              return each.array && each.array->name == axis_ && each.stored.name == array.name;
            });
+  }
+
+  // The mean of packed integers is a float64, and CF lets only integers be packed.
+  [[nodiscard]] std::optional<Scaling> ScalingToApply(const ArraySpec& array) const {
+    const Scaling scaling{static_cast<double>(archive::FirstNumberOf(array, "scale_factor", 1)),
+                          static_cast<double>(archive::FirstNumberOf(array, "add_offset", 0))};
+    const auto had_other_type = [&](const auto& each) {
+      return each.array && each.stored.name == array.name && each.array->dtype != array.dtype;
+    };
+    const bool applies = are_reduced_ && array.dtype == DType::kFloat64 &&
+                         (scaling.factor != 1 || scaling.offset != 0) &&
+                         std::ranges::any_of(source_.archive()->shown.variables, had_other_type);
+    return applies ? std::optional(scaling) : std::nullopt;
   }
 
   [[nodiscard]] bool CountsSteps(const ArraySpec& array) const {

@@ -81,6 +81,11 @@ Result<ByteView> ReadChunk(const FileJob& job, const Column& column, const Chunk
     const auto narrow = packing::Load<std::int32_t>(&room[each * sizeof(std::int64_t)]);
     std::memcpy(&room[each * sizeof narrow], &narrow, sizeof narrow);
   }
+  for (std::size_t at = 0; column.scaling && at < count * sizeof(double); at += sizeof(double)) {
+    const double real =
+        packing::Load<double>(&room[at]) * column.scaling->factor + column.scaling->offset;
+    std::memcpy(&room[at], &real, sizeof real);
+  }
   const std::size_t element = column.form.element_bytes();
   const ByteSpan whole = room.first(geometry::Elements(Dims(chunks.chunk)) * element);
   column.form.Translate(whole.first(count * element));

@@ -15,6 +15,8 @@ bool IsAmong(const Attribute& attribute, std::initializer_list<std::string_view>
 
 // A mean has another type than its array, and other values.
 bool DescribesElements(const Attribute& attribute) {
+  if (attribute.name == "standard_name")
+    return attribute.texts.size() == 1 && attribute.texts.front().ends_with("_flag");
   return IsAmong(attribute,
                  {"_FillValue", "missing_value", "_Unsigned", "dtype", "flag_values", "flag_masks",
                   "flag_meanings", "valid_range", "valid_min", "valid_max"});

@@ -51,7 +51,7 @@ std::string WithCellMethod(const std::string& methods, const std::string& axis,
   }
   if (!method.empty()) words.push_back(fmt::format("{}: {}", axis, method));
   if (!method.empty() && !before.empty() && before != "point")
-    words.push_back(fmt::format("(comment: of the {} in each step)", before));
+    words.push_back(fmt::format("(of the {} in each step)", before));
   return fmt::to_string(fmt::join(words, " "));
 }
 

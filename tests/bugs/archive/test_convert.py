@@ -153,6 +153,36 @@ def test_holes_get_the_models_own_mark(lab: Lab) -> None:
     assert raw("out.nc", "large") == [2**60 + 1, loaded().large.sluice_missing_value]
 
 
+def test_what_a_cf_checker_refused(lab: Lab) -> None:
+    packing = {"scale_factor": np.float32(0.5), "add_offset": np.float32(100)}
+    flags = {"standard_name": "status_flag", "flag_values": np.int8([0, 1]), "flag_meanings": "a b"}
+    arrays = [
+        sluice.Array("time", "float64", units=TIME.units),
+        sluice.Array("packed", "int16", attrs=packing | {"actual_range": np.float32([100, 102])}),
+        sluice.Array("flag", "int8", attrs=flags),
+    ]
+    cluster = lab.up("--nodes", 3)
+    cluster.sluice("subscribe", "s", "means").must()
+    values = [
+        {"time": np.array(12.0 * n), "packed": np.array(n, "i2"), "flag": np.array(n % 2, "i1")}
+        for n in range(4)
+    ]
+    put_and_archive(cluster, [(arrays, each) for each in values])
+    statistics = ["--mean", "day", "--sum", "day", "--max", "day"]
+    archive(cluster, *statistics, "--group", "means", to="means").must()
+    convert("--per", "day").must()
+    convert(folder="means", to="means.nc").must()
+    with netCDF4.Dataset(files()[0]) as day, netCDF4.Dataset("means.nc") as means:
+        assert "actual_range" not in vars(day["packed"])
+        for name in "packed", "packed_sum":
+            assert not packing.keys() & vars(means[name])
+        assert means["packed"][:].tolist() == [100.25, 101.25]
+        assert means["packed_sum"][:].tolist() == [200.5, 202.5]
+        assert means["packed_max"][:].tolist() == [100.5, 101.5]
+        assert "standard_name" not in vars(means["flag"])
+        assert means["flag_max"].standard_name == "status_flag"
+
+
 def test_files_go_by_the_bounds_and_only_its_own_are_replaced(lab: Lab) -> None:
     two_days(lab)
     convert("--per", "day").must()
