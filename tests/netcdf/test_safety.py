@@ -152,6 +152,25 @@ def test_a_next_leg_continues_and_a_repeat_is_refused(client: sluice.Client) -> 
     assert series(client) == archived() == [1, 2, 2.5]
 
 
+def test_a_next_leg_may_count_from_another_date(client: sluice.Client) -> None:
+    def leg(units: str, times: list[float], calendar: str = "noleap", exits: int = 0) -> str:
+        program = f"""
+        with create() as file:
+            file["time"].setncatts(dict(units={units!r}, calendar={calendar!r}))
+            for record, time in enumerate({times}):
+                write(file, record, time)
+        """
+        return launch(model(program), *ARCHIVE, exits=exits)
+
+    leg("hours since 2000-02-28", [12, 24])
+    leg("days since 2000-03-01", [0.5, 1])
+    assert archived() == [12, 24, 36, 48]
+    said = leg("minutes since 2000-03-01", [720], exits=1)
+    assert re.findall("sluice rewind .*", said)[0].endswith(" 2")
+    assert "cannot be compared" in leg("days since 2001-01-01", [1], "360_day", exits=1)
+    assert series(client) == [12, 24, 0.5, 1]
+
+
 def test_a_folder_that_was_wiped_discards_nothing(client: sluice.Client) -> None:
     launch(model("leg([1, 2])"))
     run("rm", "-r", "his.nc", ".sluice-netcdf")
@@ -334,6 +353,7 @@ HALF = """
 #include <csignal>
 #include <cstdlib>
 #include <string>
+#include <sys/mman.h>
 #include <unistd.h>
 int file, dims[2], u, code;
 struct Closer { ~Closer() { nc_close(file); } };
@@ -354,6 +374,12 @@ int main(int, char** words) try {
   if (how == "exception") { Closer closer; throw 0; }
   if (how == "signal") { signal(SIGTERM, [](int) { nc_close(file); exit(code); }); raise(SIGTERM); }
   if (how == "whole") { signal(SIGTERM, [](int) { nc_close(file); _exit(0); }); raise(SIGTERM); }
+  if (how == "inside") {
+    signal(SIGSEGV, [](int) { nc_close(file); exit(code); });
+    const size_t at[] = {1, 0}, count[] = {1, 2};
+    void* unreadable = mmap(nullptr, 8, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    nc_put_vara_int(file, u, at, count, static_cast<int*>(unreadable));
+  }
   return code;
 } catch (int) {
   return code;
@@ -379,6 +405,14 @@ def test_a_handler_that_closes_a_whole_record_and_leaves_at_once(client: sluice.
     run("c++", "-O2", "half.cpp", "-o", "half", "-lnetcdf")
     launch([Path("half").resolve(), "whole", 0])
     assert series(client, "u") == [0]
+
+
+def test_a_handler_that_closes_in_the_middle_of_a_write(client: sluice.Client) -> None:
+    Path("half.cpp").write_text(HALF)
+    run("c++", "-O2", "half.cpp", "-o", "half", "-lnetcdf")
+    said = launch([Path("half").resolve(), "inside", 1], exits=1)
+    assert series(client, "u") == [0]
+    assert "a signal has interrupted" in said
 
 
 @pytest.mark.parametrize("is_whole", [True, False])

@@ -13,10 +13,13 @@ pytest_plugins = ["launch_fixtures"]
 
 # Four processes write a grid of 6 by 8 cells. `u` lies on the edges, if the model has them.
 TILES = """
-def tile(kind, number, times, reopens_at=None):
+def tile(kind, number, times, reopens_at=None, first_folder=None, warmth=0):
     top, left = number // 2 * 3, number % 2 * 4
     names = {"mitgcm": f"his.t{number + 1:03}.nc", "fms": f"his.nc.{number:04}"}
     name = names.get(kind, f"his_{number:04}.nc")
+    if first_folder is not None:
+        os.mkdir(f"mnc_{first_folder + number:04}")
+        name = f"mnc_{first_folder + number:04}/{name}"
     x, y, edges = ("X", "Y", "Xp1") if kind in ("mitgcm", "fms") else ("X", "Y", "X")
     halo = int(kind == "xios")
     places = {
@@ -56,7 +59,8 @@ def tile(kind, number, times, reopens_at=None):
     for record, time in enumerate(times, reopens_at or 0):
         put("T", "T", record, time)
         for name, dim in ("t", x), ("u", edges):
-            put(name, ("T", y, dim), record, 100 * time + 10 * places[y][:, None] + places[dim])
+            values = 100 * time + 10 * places[y][:, None] + places[dim]
+            put(name, ("T", y, dim), record, values + warmth * (number == 2))
     file.close()
 
 def tiles(*arguments):
@@ -69,8 +73,8 @@ def tiles(*arguments):
 RULES = "tile = me\ntiles = 4\nsplit X = i0 width\nsplit Y = j0 6\ncount_from = 1\nleave_out = host"
 
 
-def assert_joined(client: sluice.Client, times: list[int], edges: int = 9) -> None:
-    steps = steps_of(client, stream_of())
+def assert_joined(client: sluice.Client, times: list[int], edges: int = 9, path: str = "his.nc") -> None:
+    steps = steps_of(client, stream_of(path))
     assert [float(step["T"][...]) for step in steps] == times
     for time, step in zip(times, steps, strict=True):
         np.testing.assert_array_equal(step["X"], np.arange(8))
@@ -98,6 +102,51 @@ def test_legs_and_restarts(client: sluice.Client) -> None:
     assert [each.attempt for each in client.status().streams if each.name == stream_of()] == [1]
     assert "sluice rewind" in leg("[8]", exits=1)
     assert_joined(client, [1, 2, 3, 7, 8, 9])
+
+
+def test_mitgcm_makes_a_folder_for_each_process(client: sluice.Client) -> None:
+    launch(model(f"{TILES}tiles('mitgcm', [1, 2], None, 1)"))
+    launch(model(f"{TILES}tiles('mitgcm', [3], None, 5)"))
+    assert_joined(client, [1, 2, 3], path="mnc/his.nc")
+    # An ensemble's members run in folders with numbers.
+    for member in "run_0001", "run_0002":
+        Path(member).mkdir()
+        launch(model(f"{TILES}os.chdir({member!r}); tiles('mitgcm', [1])"))
+        assert_joined(client, [1], path=f"{member}/his.nc")
+
+
+def test_mitgcm_begins_a_leg_with_the_last_record_again(client: sluice.Client) -> None:
+    def leg(arguments: str, exits: int = 0) -> str:
+        return launch(model(f"{TILES}tiles('mitgcm', {arguments})"), exits=exits)
+
+    leg("[1, 2]")
+    assert "no record" not in leg("[2]")
+    leg("[2, 3, 4]")
+    assert_joined(client, [1, 2, 3, 4])
+    assert [each.attempt for each in client.status().streams if each.name == stream_of()] == [0]
+    leg("[5], 2")
+    assert_joined(client, [1, 2, 3, 5])
+    # One tile has other values at that time.
+    assert "sluice rewind" in leg("[5, 6], None, None, 1", exits=1)
+    assert_joined(client, [1, 2, 3, 5])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it comes too late")
+@pytest.mark.usefixtures("client")
+def test_fms_writes_a_static_field_at_the_close() -> None:
+    program = model("""
+        with create() as file:
+            static = file.createVariable("h", "f4", "x")
+            for record in range(3):
+                write(file, record, record)
+            static[:] = 1
+    """)
+    try:
+        launch(program)
+    except AssertionError as failure:
+        if "'h' gets other values after a step has carried it" in str(failure):
+            pytest.fail("a static field that comes after the records is refused")
+        raise
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mask seems to be lost")

@@ -27,6 +27,7 @@ struct Diverted {
   RealFile real;
   File file;
   std::set<int> collective{};  // Variables that all ranks write together.
+  bool is_changing = false;
 };
 
 struct Format {
@@ -56,6 +57,22 @@ int With(int id, Body body) {
     open.file.place().TellOfFailure("memory", "ran out of memory");
     return NC_ENOMEM;
   }
+}
+
+// A signal's handler may call in the middle of a write, when its record only seems to be whole.
+template <class Body>
+int Changing(int id, Body body) {
+  return With(id, [&](Diverted& open) {
+    if (std::exchange(open.is_changing, true)) {
+      return open.Refuse(Error{Code::kConflict, "a signal has interrupted another call on it"});
+    }
+    // The body may close the file.
+    const auto end = [id](Format* format) {
+      if (format->files.contains(id)) format->files[id]->is_changing = false;
+    };
+    const std::unique_ptr<Format, decltype(end)> ending(&TheFormat(), end);
+    return body(open);
+  });
 }
 
 // ---- Definitions, which are the real library's business
@@ -202,7 +219,7 @@ bool IsInSkeleton(Diverted& open, int variable) {
 
 int PutSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
             const std::ptrdiff_t* stride, const void* data, nc_type type) {
-  return With(id, [&](Diverted& open) {
+  return Changing(id, [&](Diverted& open) {
     const auto put_real = [&, &calls = open.real.calls()] {
       return stride != nullptr
                  ? calls.put_vars(open.real.id(), variable, start, count, stride, data, type)
@@ -264,7 +281,7 @@ int Arrive(int id) {
 }
 
 int Sync(int id) {
-  return With(id, [&](Diverted& open) {
+  return Changing(id, [&](Diverted& open) {
     if (const int status = EnterDataMode(open); status != NC_NOERR) return status;
     const int status = open.Answer(open.file.Sync());
     return status == NC_NOERR && open.IsKept() ? open.real.calls().sync(open.real.id()) : status;
@@ -273,7 +290,7 @@ int Sync(int id) {
 
 int Close(int id, void* /*memory*/) {
   const bool may_be_failing = ThreadMayBeFailing();
-  return With(id, [&](Diverted& open) {
+  return Changing(id, [&](Diverted& open) {
     int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
     if (status == NC_NOERR || status == NC_ENOTINDEFINE)
       status = open.Answer(open.file.Close(may_be_failing));

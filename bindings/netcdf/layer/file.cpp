@@ -270,7 +270,7 @@ bool File::MayGrow() const {
 
 bool File::IsComplete(const Record* record, Occasion occasion) const {
   Completion rule = place_.rule().completion;
-  if (rule == Completion::kWhole && !first_step_ && SyncsWhileItDefines(header_)) {
+  if (rule == Completion::kWhole && !first_step_ && next_ == 0 && IsOfMitgcm(header_)) {
     rule = Completion::kNextBegins;
   }
   if (occasion == Occasion::kClose) return true;
@@ -332,9 +332,15 @@ Note File::NoteFor(Record& record) {
             .definitions = definitions_,
             .fixed_values = FixedValues()};
   std::vector<std::uint64_t> patterns;
+  std::vector<Digest> digests;
+  const bool may_be_repeated = IsOfMitgcm(header_) && !IsOneStep() && !shares_;
   for (std::size_t id = 0; id < record.size(); ++id) {
     const Variable& variable = header_.variables[id];
     patterns.push_back(record[id].Pattern());
+    if (may_be_repeated && variable.has_records) {
+      digests.push_back(DigestOf(std::as_bytes(std::span(variable.name))));
+      digests.push_back(DigestOf(record[id].All(variable)));
+    }
     if (IsSmall(variable)) {
       std::ranges::copy(record[id].All(variable), std::back_inserter(note.small_values));
     }
@@ -342,6 +348,7 @@ Note File::NoteFor(Record& record) {
   if (!IsWhole(record)) note.written = DigestOf(std::as_bytes(std::span(patterns)));
   if (const auto id = TimeVariableOf(header_); id && record[*id].whole()) {
     note.time = TimeOf(header_.variables[*id], record[*id].All(header_.variables[*id]));
+    if (may_be_repeated) note.values = DigestOf(std::as_bytes(std::span(digests)));
   }
   return note;
 }
@@ -361,6 +368,11 @@ Status File::Send(Record& record, bool is_in_doubt) {
                 next_);
   }
   if (Status kept = Agreed(KeepFixed()); !kept) return kept;
+  // A restart begins with its checkpoint's state, which the stream may have already.
+  if (next_ == 0 && !first_step_ && outlet_->EndsWith(note)) {
+    ++next_;
+    return {};
+  }
   // A program may close a file as it exits, after the outlet has ended.
   if (!has_begun_ || !outlet_->is_open() || !outlet_->HasFixed(note.fixed_values)) {
     const std::optional<Step> step =
@@ -484,6 +496,7 @@ Status File::Close(bool thread_may_be_failing) {
 void File::TellWhatIsUnsent() {
   const Note* const last = outlet_ != nullptr ? outlet_->notes().LastOf(place_.stub().id) : nullptr;
   const std::string skeleton = Quoted(place_.SkeletonPath().native());
+  if (last == nullptr && next_ > 0) return place_.Tell(kUnsent, Weight::kNone);  // A repeat.
   if (last == nullptr) {
     const bool expects_none = was_written_ && header_.RecordVariables() == 0;
     return place_.Tell(kUnsent, expects_none ? Weight::kFailure : Weight::kWarning,

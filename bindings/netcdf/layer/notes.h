@@ -29,6 +29,7 @@ struct Note {
   std::uint64_t variables = 0;  // How many the file had then.
   Digest definitions{};
   Digest fixed_values{};
+  Digest values{};       // Only of a model that begins a leg with the last one's last record.
   Digest written{};      // Which elements were. Zero: all.
   Bytes small_values{};  // For a program that reads its times back.
 };

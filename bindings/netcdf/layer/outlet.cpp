@@ -104,6 +104,11 @@ bool Outlet::HasFixed(Digest values) const {
   return notes_.all().empty() || notes_.all().back().fixed_values == values;
 }
 
+bool Outlet::EndsWith(const Note& note) const {
+  return note.values != Digest() && !notes_.all().empty() &&
+         notes_.all().back().values == note.values && HasFixed(note.fixed_values);
+}
+
 Result<Notes> Outlet::NotesOfFirstRank() const {
   return Image().and_then([&](const wire::StreamImage& image) {
     return StandingNotes(NotesPath(notes_folder_, stream_, 0), image);
@@ -192,6 +197,10 @@ Result<Outlet::Decision> Outlet::DecisionOfLeg(const Start& start) {
 }
 
 Result<Step> Outlet::DecideOnce(const Start& start) {
+  // Other tiles may have passed over their copies of the last step, and decided for their next.
+  if (start.note.values != Digest() && !start.step) {
+    if (Result<Step> own = Choose(start, notes_, 0); !own) return own;
+  }
   const Result<Decision> decision = DecisionOfLeg(start);
   if (!decision) return Fail(decision.error());
   const auto& [step, refusal, epoch] = *decision;
@@ -220,17 +229,22 @@ Result<Step> Outlet::Choose(const Start& start, const Notes& notes, Step cluster
     return Fail(Refusal("no time shows that this file comes after its steps",
                         namesake == notes.all().end() ? 0 : namesake->step));
   }
-  if (time->units != last.time->units) {
-    return Fail(Refusal(
-        fmt::format("its times are in {}, not {}", Quoted(last.time->units), Quoted(time->units)),
-        0));
+  const std::partial_ordering order = OrderOf(*time, *last.time);
+  if (std::is_gt(order)) return end;
+  const bool has_other_units = time->units != last.time->units;
+  if (has_other_units && order == std::partial_ordering::unordered) {
+    return Fail(Refusal(fmt::format("its times in {} cannot be compared with this file's in {}",
+                                    Quoted(last.time->units), Quoted(time->units)),
+                        0));
   }
-  if (time->value() > last.time->value()) return end;
   const auto repeated = std::ranges::find_if(notes.all(), [&](const Note& note) {
-    return note.time && !(note.time->value() < time->value());
+    return note.time && !std::is_lt(OrderOf(*note.time, *time));
   });
+  const auto shown = [&](const Time& each) {
+    return fmt::format("{}{}", each.value(), has_other_units ? " " + Escaped(each.units) : "");
+  };
   return Fail(Refusal(fmt::format("it has reached the time {}, and this file begins at {}",
-                                  last.time->value(), time->value()),
+                                  shown(*last.time), shown(*time)),
                       repeated->step));
 }
 

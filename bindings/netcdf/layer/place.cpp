@@ -18,6 +18,10 @@ fs::path SkeletonOf(const Stub& stub) {
   return fs::path(stub.path).parent_path() / kOwnFolder / (stub.id + ".skeleton");
 }
 
+fs::path InJoinedFolder(const fs::path& path) {
+  return JoinedFolder(path.parent_path()) / path.filename();
+}
+
 // Words for people come first, up to a NUL.
 Result<Stub> ReadStub(const fs::path& path) {
   return ReadBytes(path).and_then([&](const Bytes& bytes) -> Result<Stub> {
@@ -112,7 +116,8 @@ fs::path Place::StubPath() const {
 fs::path Place::SkeletonPath() const { return SkeletonOf(stub_); }
 
 fs::path Place::PathOfWhole(const Tile& tile) const {
-  return tile.splits.empty() ? fs::path(stub_.path) : JoinedPath(stub_.path);
+  fs::path path = tile.splits.empty() ? fs::path(stub_.path) : JoinedPath(stub_.path);
+  return tile.may_have_own_folder ? InJoinedFolder(path) : path;
 }
 
 std::string Place::ArchiveFor(const Tile& tile) const {
@@ -138,8 +143,11 @@ Status Place::Prepare(const Team* team) {
 
 Status Place::PrepareNewFile() const {
   std::vector streams{rule_.stream};
-  if (rule_.stream.empty())
-    streams = {StreamOfPath(stub_.path), StreamOfPath(JoinedPath(stub_.path))};
+  if (rule_.stream.empty()) {
+    const fs::path joined = JoinedPath(stub_.path);
+    streams = {StreamOfPath(stub_.path), StreamOfPath(joined),
+               StreamOfPath(InJoinedFolder(stub_.path)), StreamOfPath(InJoinedFolder(joined))};
+  }
   return process_->CheckSomeoneReads(streams).map([&] {
     std::error_code shows_later;
     fs::create_directory(fs::path(stub_.path).parent_path() / kOwnFolder, shows_later);
@@ -191,6 +199,11 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   }
   bool is_new = stub_.stream.empty();
   if (is_new) stub_.stream = rule_.stream.empty() ? StreamOfPath(PathOfWhole(tile)) : rule_.stream;
+  // The notes of all tiles lie together.
+  if (const fs::path folder = fs::path(stub_.path).parent_path();
+      is_new && rule_.stream.empty() && PathOfWhole(tile).parent_path() != folder) {
+    stub_.notes_folder = folder.parent_path() / kOwnFolder;
+  }
   if (const fs::path archives = process_->settings().archives; !archives.empty()) {
     const std::string archive = archives / ArchiveFor(tile);
     is_new |= std::exchange(stub_.archive, archive) != archive;

@@ -107,8 +107,10 @@ Result<Tile> OfMitgcm(const Header& header) {
       tile.splits[*edges] = EdgesOf(cells);
     }
   }
-  if (tile.splits.empty()) return Tile{};  // Only one tile writes a file of statistics.
+  // Only one tile writes a file of statistics.
+  if (tile.splits.empty()) return Tile{.may_have_own_folder = tile.count > 1};
   tile.left_out = {"tile_number", "bi", "bj"};
+  tile.may_have_own_folder = tile.count > 1;
   return number.Checked(std::move(tile));
 }
 
@@ -171,7 +173,7 @@ Result<Tile> Recognised(const Header& header, const Rule& rule, const fs::path& 
     return !counts.empty() && counts[0] > 1;
   };
   if (!rule.splits.empty()) return ByRule(header, rule);
-  if (SyncsWhileItDefines(header)) return OfMitgcm(header);
+  if (IsOfMitgcm(header)) return OfMitgcm(header);
   if (has_several("NumFilesInSet")) return OfFms(header, path);
   if (has_several("DOMAIN_number_total")) return OfXios(header);
   return Tile{};
@@ -230,7 +232,7 @@ std::vector<Stretch> StretchesOf(const Box& box, const Variable& variable, const
   return all;
 }
 
-bool SyncsWhileItDefines(const Header& header) {
+bool IsOfMitgcm(const Header& header) {
   return FindAttribute(header.attributes, "MITgcm_mnc_ver") != nullptr &&
          FindAttribute(header.attributes, "tile_number") != nullptr;
 }
@@ -239,6 +241,17 @@ fs::path JoinedPath(const fs::path& path) {
   const std::string name = path.filename();
   const std::smatch parts = NumberIn(name);
   return parts.empty() ? path : path.parent_path() / (parts.str(1) + parts.str(3));
+}
+
+fs::path JoinedFolder(const fs::path& folder) {
+  static const std::regex kNumbered(R"((.*?)_?\d{4})");
+  const std::string name = folder.filename();
+  std::smatch parts;
+  // A folder that the program runs in was not made for one process, though it may have a number.
+  std::error_code error;
+  if (!std::regex_match(name, parts, kNumbered) || fs::equivalent(folder, ".", error))
+    return folder;
+  return folder.parent_path() / parts.str(1);
 }
 
 }  // namespace sluice::netcdf

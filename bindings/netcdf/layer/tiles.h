@@ -26,6 +26,7 @@ struct Tile {
   std::uint32_t count = 1;
   std::map<std::size_t, Split> splits{};  // By dimension.
   std::set<std::string> left_out{};       // Attributes that differ from tile to tile.
+  bool may_have_own_folder = false;
 };
 
 // A file that is no tile is the only one of its grid.
@@ -41,9 +42,11 @@ struct Stretch {
                                                const Tile& tile);
 
 // MITgcm defines, writes and syncs the variables of its first record one at a time.
-[[nodiscard]] bool SyncsWhileItDefines(const Header& header);
+[[nodiscard]] bool IsOfMitgcm(const Header& header);
 
 // Without the tile's number, which is the last in the name: "state.t001.nc" gives "state.nc".
 [[nodiscard]] fs::path JoinedPath(const fs::path& path);
+// MITgcm may make a folder for each process, with the next free number: "mnc_0003" gives "mnc".
+[[nodiscard]] fs::path JoinedFolder(const fs::path& folder);
 
 }  // namespace sluice::netcdf

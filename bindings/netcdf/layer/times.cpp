@@ -1,14 +1,42 @@
 #include "layer/times.h"
 
+#include "archive/time/calendar.h"
 #include "layer/values.h"
 
 namespace sluice::netcdf {
+namespace {
+
+Result<archive::TimeScale> ScaleOf(const Time& time) {
+  return archive::Calendar::Of(time.calendar).and_then([&](const archive::Calendar& calendar) {
+    return archive::TimeScale::Of(time.units, calendar);
+  });
+}
+
+}  // namespace
 
 Time TimeOf(const Variable& variable, ByteView element) {
   double value = 0;
   std::ignore = Convert({element.data(), variable.dtype},
                         {reinterpret_cast<std::byte*>(&value), DType::kFloat64}, 1);
-  return {std::bit_cast<std::uint64_t>(value), TextOf(variable.attributes, "units")};
+  Time time{std::bit_cast<std::uint64_t>(value), TextOf(variable.attributes, "units")};
+  for (const char* const name : {"calendar", "month_lengths", "leap_year", "leap_month"}) {
+    if (const Attribute* const found = FindAttribute(variable.attributes, name))
+      time.calendar.push_back(*found);
+  }
+  time.is_packed = FindAttribute(variable.attributes, "scale_factor") != nullptr ||
+                   FindAttribute(variable.attributes, "add_offset") != nullptr;
+  return time;
+}
+
+std::partial_ordering OrderOf(const Time& one, const Time& other) {
+  if (one.units == other.units) return one.value() <=> other.value();
+  const Result<archive::TimeScale> mine = ScaleOf(one);
+  const Result<archive::TimeScale> theirs = ScaleOf(other);
+  if (one.is_packed || other.is_packed || !mine || !theirs || mine->calendar != theirs->calendar)
+    return std::partial_ordering::unordered;
+  const std::optional<archive::Moment> first = mine->MomentOf(one.value());
+  const std::optional<archive::Moment> second = theirs->MomentOf(other.value());
+  return first && second ? *first <=> *second : std::partial_ordering::unordered;
 }
 
 std::optional<std::size_t> TimeVariableOf(const Header& header) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <compare>
 
 #include "layer/header.h"
 
@@ -10,11 +11,16 @@ namespace sluice::netcdf {
 struct Time {
   std::uint64_t bits = 0;  // Of a double.
   std::string units{};
+  std::vector<Attribute> calendar{};
+  bool is_packed = false;
 
   [[nodiscard]] double value() const { return std::bit_cast<double>(bits); }
 };
 
 [[nodiscard]] Time TimeOf(const Variable& variable, ByteView element);
+
+// Times in different units are in order only if both are dates of one calendar.
+[[nodiscard]] std::partial_ordering OrderOf(const Time& one, const Time& other);
 
 // The variable that has it, if there is one.
 [[nodiscard]] std::optional<std::size_t> TimeVariableOf(const Header& header);
