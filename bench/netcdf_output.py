@@ -15,6 +15,7 @@ import tempfile
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -32,7 +33,7 @@ FIELDS = {name: FIELD.copy() for name in NAMES}
 Output = Callable[[int], object]
 
 
-def own_calls(fields: Mapping[str, np.ndarray]) -> Output:
+def own_calls(fields: Mapping[str, Any]) -> Output:
     arrays = [sluice.Array(name, FIELD.dtype, FIELD.shape) for name in NAMES]
     declaration = sluice.Declaration(arrays, consumers={"bench": 1})
     writer = sluice.connect().writer(str(Path("his.nc").resolve()))

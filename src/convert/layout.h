@@ -16,7 +16,7 @@ struct Column {
   dataset::NetcdfForm form;
   // It says where the fields are, and is the same in all rows. So the file has just this one.
   std::optional<std::uint64_t> only_row{};
-  bool is_narrowed = false;  // From int64, which CF before 1.9 does not know, to int32.
+  bool is_narrowed = false;          // From int64, which CF before 1.9 does not know, to int32.
   std::optional<Scaling> scaling{};  // Its float64s are unpacked by this.
 };
 

@@ -73,7 +73,9 @@ def tiles(*arguments):
 RULES = "tile = me\ntiles = 4\nsplit X = i0 width\nsplit Y = j0 6\ncount_from = 1\nleave_out = host"
 
 
-def assert_joined(client: sluice.Client, times: list[int], edges: int = 9, path: str = "his.nc") -> None:
+def assert_joined(
+    client: sluice.Client, times: list[int], edges: int = 9, path: str = "his.nc"
+) -> None:
     steps = steps_of(client, stream_of(path))
     assert [float(step["T"][...]) for step in steps] == times
     for time, step in zip(times, steps, strict=True):

@@ -150,9 +150,7 @@ def test_means_weigh_by_the_bounds(lab: Lab) -> None:
     np.testing.assert_allclose(store.a, [[np.average(decoded, weights=lengths), np.nan]], 1e-14)
     np.testing.assert_array_equal(store.a_sum, [[decoded.sum(), np.nan]])
     assert store.a.cell_methods == "area: time: mean"
-    assert (
-        store.a_max.cell_methods == "area: mean time: maximum (of the mean in each step)"
-    )
+    assert store.a_max.cell_methods == "area: mean time: maximum (of the mean in each step)"
 
 
 @pytest.mark.parametrize(

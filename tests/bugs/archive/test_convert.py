@@ -155,10 +155,10 @@ def test_holes_get_the_models_own_mark(lab: Lab) -> None:
 
 def test_what_a_cf_checker_refused(lab: Lab) -> None:
     packing = {"scale_factor": np.float32(0.5), "add_offset": np.float32(100)}
-    flags = {"standard_name": "status_flag", "flag_values": np.int8([0, 1]), "flag_meanings": "a b"}
+    flags = {"standard_name": "status_flag", "flag_values": [0, 1], "flag_meanings": "a b"}
     arrays = [
         sluice.Array("time", "float64", units=TIME.units),
-        sluice.Array("packed", "int16", attrs=packing | {"actual_range": np.float32([100, 102])}),
+        sluice.Array("packed", "int16", attrs=packing | {"actual_range": [100.0, 102.0]}),
         sluice.Array("flag", "int8", attrs=flags),
     ]
     cluster = lab.up("--nodes", 3)
