@@ -15,7 +15,6 @@ Each fix was given to a model that had not written it, for about half an hour. W
 | Imports | With `--skip-gaps`, or if its first number is free, another run's folder still brings its record | Reported by the tester |
 | | A restore after a salvage exits with 6 for a stream that only ever had subscribers | Seen |
 | Archives | After a reboot of all nodes, an archive of every third step was told of a loss from a step that it had released | Seen once, not traced |
-| | A folder of 0.5.0 with `--arrays` gains a time, which covers only the later steps of its open period | Reported by the tester |
 | ADIOS2 | A reader of a group that was declared with two ranks is advised to give `ranks`, which it cannot | Seen |
 
 ## From a second reading of the latest fixes

@@ -146,7 +146,7 @@ std::string AxisFor(const Declaration& step, const std::vector<Series>& met) {
 }
 
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
-                    Catalog& catalog, const dataset::ArrayNames& changed) {
+                    Catalog& catalog, const dataset::ArrayNames& changed, bool joins_period) {
   const Manifest& manifest = step.manifest();
   if (std::ranges::count(is_known, false) == 0) return {};
   const Recipe& recipe = catalog.recipe;
@@ -162,6 +162,11 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     const bool is_wanted =
         recipe.Takes(spec) || implied.contains(spec.name) || changed.contains(spec.name);
     if (is_known[array] || !is_wanted || !step.Find(spec.name)) continue;
+    const bool is_once =
+        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec) && !manifest.HasHoles(array));
+    // Release 0.5.0 took no coordinates, and a time of only a period's later steps would misdate
+    // it.
+    if (joins_period && !catalog.names_axis && !is_once && !recipe.Takes(spec)) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
     series.is_field = !coordinates.contains(spec.name) && spec.name != record_axis;
     const auto owner =
@@ -169,8 +174,6 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
           return dataset::HasAsBounds(other, spec.name);
         });
     series.statistics = StatisticsOf(recipe, series.is_field, owner != arrays.end());
-    const bool is_once =
-        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec) && !manifest.HasHoles(array));
     if (is_once || spec.dtype == DType::kText) series.statistics = {Statistic::kValue};
     if (IsComplex(spec.dtype) && HasExtremes(series.statistics)) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
@@ -217,7 +220,8 @@ std::vector<Attribute> ShownAttributes(const Declaration& step) {
   return shown;
 }
 
-Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog& catalog) {
+Result<StepLog::Addition> TakeIn(SourceStep& step, const LoggedStep* before, const Client& client,
+                                 Catalog& catalog) {
   const Declaration& declaration = step.manifest().declaration;
   StepLog::Addition addition{{step.live().step, step.live().fingerprint}};
   if (const auto shown = ShownAttributes(declaration); shown != catalog.attributes) {
@@ -263,7 +267,8 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const Client& client, Catalog
       addition.attributes["bytes"][spec.name] = Hex(bytes);
     });
   }
-  if (status) status = AddNewArrays(step, is_known, client, catalog, changed);
+  const bool joins_period = before != nullptr && catalog.InOnePeriod(*before, addition.step);
+  if (status) status = AddNewArrays(step, is_known, client, catalog, changed, joins_period);
   if (status) return addition;
   if (status.error().code != Code::kConflict) return Fail(status.error());
   return Fail(Code::kConflict,

@@ -79,6 +79,13 @@ class Share::Pass {
   }
 
  private:
+  // The round's earlier steps may have an array that the archive takes only from a later one on.
+  [[nodiscard]] std::optional<std::size_t> ArrayOf(const Tile& tile,
+                                                   const SourceStep& source) const {
+    const Series& series = catalog_.series[tile.series];
+    return source.live().step < series.since ? std::nullopt : source.Find(series.declared.name);
+  }
+
   // Each tile's values, or none if the step lacks its array.
   Result<std::vector<ByteView>> Read(SourceStep& source) const {
     std::vector<ByteView> values(tiles_.size());
@@ -86,7 +93,7 @@ class Share::Pass {
     std::size_t used = 0;
     for (std::size_t each = 0; each < tiles_.size(); ++each) {
       const Tile& tile = tiles_[each];
-      const auto array = source.Find(catalog_.series[tile.series].declared.name);
+      const auto array = ArrayOf(tile, source);
       if (!array) continue;
       const auto& storage = share_.storages_[tile.series];
       const std::size_t bytes = geometry::Elements(tile.box.count) * SizeOf(storage->dtype());
@@ -99,7 +106,7 @@ class Share::Pass {
     auto chunk = batch.begin();
     for (const Tile& tile : tiles_) {
       const Series& series = catalog_.series[tile.series];
-      if (!status || !source.Find(series.declared.name)) continue;
+      if (!status || !ArrayOf(tile, source)) continue;
       const Chunk& got = *chunk++;
       if (const std::optional<TimeScale>& scale = share_.scales_[tile.series])
         status = ConvertTimes(source, got.array, series, *scale, got.In(buffer_));
@@ -157,7 +164,7 @@ class Share::Pass {
   Status AddToSums(SourceStep& source, double weight) {
     return Read(source).map([&](const std::vector<ByteView>& values) {
       for (std::size_t tile = 0; tile < values.size(); ++tile) {
-        const auto array = source.Find(catalog_.series[tiles_[tile].series].declared.name);
+        const auto array = ArrayOf(tiles_[tile], source);
         if (array)
           sums_[tile].Add(values[tile], source.manifest().declaration.arrays[*array], weight);
       }

@@ -106,7 +106,7 @@ Status SeriesStore::MakeWay(const Arrival& arrival) {
   std::erase_if(trial.series, [&](const Series& series) {
     return series.since >= ruling.replaced_from.value_or(kNoStep);
   });
-  return TakeIn(arrival.steps.front(), arrival.client, trial)
+  return TakeIn(arrival.steps.front(), nullptr, arrival.client, trial)
       .and_then([&](const auto&) {
         return ruling.replaced_from ? TakeBack(*ruling.replaced_from) : Status();
       })
@@ -148,11 +148,12 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   Additions additions;
   bool has_new_times = false;
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
-    status = TakeIn(*step, arrival.client, catalog_).and_then([&](StepLog::Addition addition) {
-      additions.push_back(std::move(addition));
-      const LoggedStep& now = additions.back().step;
-      if (additions.size() > 1) return CheckFollows(catalog_, additions.rbegin()[1].step, now);
-      return is_first ? Status() : CheckFollows(catalog_, log_.steps().back(), now);
+    const LoggedStep* before = is_first ? nullptr : &log_.steps().back();
+    if (!additions.empty()) before = &additions.back().step;
+    status = TakeIn(*step, before, arrival.client, catalog_).and_then([&](StepLog::Addition next) {
+      Status follows = before != nullptr ? CheckFollows(catalog_, *before, next.step) : Status();
+      additions.push_back(std::move(next));
+      return follows;
     });
     status = status.and_then([&] { return step->NoteTimes(arrival.client, catalog_); })
                  .map([&](bool changed) { has_new_times = has_new_times || changed; });

@@ -67,3 +67,11 @@ def test_steps_of_0_5_0_go_on_and_gain_their_time(lab: Lab) -> None:
     store = opened(decode_times=False)
     assert store.ice.values.tolist() == [[10, -56]] * 12
     expect(store.time.values[6:].tolist() == [*np.arange(6.5, 12)], store)
+
+
+def test_gained_time_covers_half_a_period(lab: Lab) -> None:
+    """The first two steps of the second mean came with no time."""
+    go_on(lab, "--arrays", "ice", "--mean", 4)
+    store = opened(decode_times=False)
+    np.testing.assert_array_equal(store.time, [NAN, NAN, 10])
+    np.testing.assert_array_equal(store.ends, [[NAN, NAN], [NAN, NAN], [8.0, 12.0]])
