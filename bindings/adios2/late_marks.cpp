@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/text.h"
 #include "packing/marks.h"
@@ -30,11 +31,18 @@ std::uint16_t BoundBelow(long double least) {
   return BoundOf(top) > least ? top + 1 : top;
 }
 
+std::uint32_t HashOfName(std::string_view name) {
+  return static_cast<std::uint32_t>(ChecksumOf(std::as_bytes(std::span(name))));
+}
+
+// It sorts before the name of every variable.
+std::string NameOfCrowd(std::size_t number) { return '\0' + std::to_string(number); }
+
 }  // namespace
 
 Step LateMarks::ForgetFrom(Variables& variables, Step first) {
   Step end = 0;
-  for (auto& [type, periods] : std::views::values(variables)) {
+  for (auto& [type, periods, members] : std::views::values(variables)) {
     std::erase_if(periods, [first](const Period& period) { return period.first >= first; });
     if (!periods.empty()) end = std::max(end, periods.back().first + 1);
   }
@@ -62,7 +70,64 @@ std::optional<Bytes> LateMarks::TakeChange() {
     while (MergeOldestAlike(rounded.periods)) {
     }
   }
-  return Encode(rounded_);
+  if (Bytes note = Encode(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
+  return Encode(InCrowds());
+}
+
+LateMarks::Variables LateMarks::InCrowds() const {
+  std::set<std::uint32_t> singled_out;
+  for (const auto& [name, rounded] : rounded_) {
+    if (rounded.members.empty()) singled_out.insert(HashOfName(name));
+  }
+  std::map<Bytes, Rounded> by_rounding;
+  for (const auto& [name, rounded] : rounded_) {
+    std::set<std::uint32_t> members = rounded.members;
+    std::erase_if(members, [&](std::uint32_t hash) { return singled_out.contains(hash); });
+    if (rounded.members.empty()) members.insert(HashOfName(name));
+    if (members.empty()) continue;
+    for (Period period : rounded.periods) {
+      // The marks that it has gained since were checked then.
+      period.rounding.marks = rounded.periods.back().rounding.marks;
+      Rounded& crowd = by_rounding[Encode(std::pair(rounded.type, period.rounding))];
+      if (crowd.members.empty()) crowd = {rounded.type, {period}};
+      crowd.members.insert(members.begin(), members.end());
+      Period& all = crowd.periods.front();
+      all.first = std::min(all.first, period.first);
+      for (std::size_t end = 0; end < all.range.size(); ++end) {
+        all.range[end] = std::ranges::min(all.range[end], period.range[end], {}, BoundOf);
+      }
+    }
+  }
+  Variables crowds;
+  for (Rounded& crowd : std::views::values(by_rounding)) {
+    crowds.emplace(NameOfCrowd(crowds.size()), std::move(crowd));
+  }
+  return crowds;
+}
+
+void LateMarks::SingleOut(const Catalog& catalog) {
+  const auto is_crowd = [](const Rounded& rounded) { return !rounded.members.empty(); };
+  const auto single_out = [&](const std::string& name) {
+    if (rounded_.contains(name)) return;
+    Rounded own;
+    for (const Rounded& crowd : std::views::values(rounded_) | std::views::take_while(is_crowd)) {
+      if (!crowd.members.contains(HashOfName(name))) continue;
+      own.type = crowd.type;
+      own.periods.push_back(crowd.periods.front());
+    }
+    std::ranges::sort(own.periods, {}, &Period::first);
+    if (!own.periods.empty()) rounded_[name] = std::move(own);
+  };
+  if (rounded_.empty() || !is_crowd(rounded_.begin()->second)) return;
+  for (const Variable& variable : catalog.variables) single_out(variable.name);
+  for (const Attribute& attribute : catalog.attributes) {
+    for (const std::string_view mark : packing::kMarkAttributes) {
+      if (!attribute.name.ends_with(mark)) continue;
+      // A separator of one or two signs follows the variable's name.
+      const std::string before = attribute.name.substr(0, attribute.name.size() - mark.size());
+      for (const std::size_t signs : {1, 2}) single_out(before.substr(0, before.size() - signs));
+    }
+  }
 }
 
 bool LateMarks::MergeOldestAlike(std::vector<Period>& periods) {
@@ -73,9 +138,11 @@ bool LateMarks::MergeOldestAlike(std::vector<Period>& periods) {
   return true;
 }
 
-void LateMarks::Check(const Catalog& catalog, const Settings& settings) const {
+void LateMarks::Check(const Catalog& catalog, const Settings& settings) {
   const PlainArithmetic arithmetic;
+  SingleOut(catalog);
   for (const auto& [named, rounded] : rounded_) {
+    if (!rounded.members.empty()) continue;
     const Variable variable{named, rounded.type, Kind::kGlobalArray, {}};
     const ArraySpec now = ArrayFor(variable, catalog, settings);
     for (const Period& period : rounded.periods) {
@@ -119,7 +186,7 @@ void LateMarks::Note(Step step, const Header& header, const Settings& settings) 
       if (const auto* mark = FindAttribute(array.attributes, name)) rounding.marks.push_back(*mark);
     }
     const DType dtype = DTypeFor(variable.type);
-    auto& [type, periods] = rounded_[variable.name];
+    auto& [type, periods, members] = rounded_[variable.name];
     const bool goes_on = !periods.empty() && periods.back().rounding == rounding;
     Range range(kInfinity, kInfinity);
     if (goes_on) range = {BoundOf(periods.back().range[0]), BoundOf(periods.back().range[1])};

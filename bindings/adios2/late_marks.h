@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "catalog.h"
@@ -19,7 +20,7 @@ class LateMarks {
   [[nodiscard]] Bytes Whole() const;
   void Adopt(ByteView whole);
   // Throws if the catalog's attributes name such a mark.
-  void Check(const Catalog& catalog, const Settings& settings) const;
+  void Check(const Catalog& catalog, const Settings& settings);
   // For a step that is about to be put.
   void Note(Step step, const Header& header, const Settings& settings);
 
@@ -44,12 +45,18 @@ class LateMarks {
   struct Rounded {
     std::string type;
     std::vector<Period> periods;
+    // If there are any, it is a crowd: it stands for the variables whose names have these hashes.
+    std::set<std::uint32_t> members{};
   };
   using Variables = std::map<std::string, Rounded>;
 
   // Gives one past the step of the last change that is left.
   static Step ForgetFrom(Variables& variables, Step first);
   static bool MergeOldestAlike(std::vector<Period>& periods);
+  // With a crowd for each rounding, whose range holds all its members'. It errs towards a refusal.
+  [[nodiscard]] Variables InCrowds() const;
+  // Gives the members that the catalog names entries of their own.
+  void SingleOut(const Catalog& catalog);
 
   Variables rounded_;
   bool has_changed_ = false;

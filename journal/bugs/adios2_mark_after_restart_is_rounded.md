@@ -17,6 +17,10 @@ It has each variable's range, and the last six steps at which that grew. So a re
 | **Ranges rounded outwards to four bits** | Chosen. A late mark within 7% beyond the values is refused too |
 
 **Cost.** One more request in an `Open` past step 0, and a command whenever a range grows by such a notch. A note over 64 KiB first drops the steps at which ranges grew. Before it did, 400 variables
-with marks passed that size, and the bug was back. One that is still too large, with well over a thousand, or one that a full ledger has no room for, is not kept, and then only the process knows.
+with marks passed that size, and the bug was back. It was back again with about a thousand, whose names alone are too much. Such a note now has one range for all variables of one rounding and one set of marks,
+and four bytes of each name's hash. That holds about 16,000, and errs only towards a refusal. A table of roundings, with names and ranges kept, was not built: it would hold about 3,000.
 
-**Tests.** `test_adios2_mark_after_restart_is_rounded`, `test_late_mark_among_many_variables_is_rounded` and `test_a_restart_from_before_the_rounded_mark_is_taken`.
+**Left.** A note is not kept if it is still too large, as it also is if two thousand variables each have another mark, or if a full ledger has no room. Then only the process knows.
+To wait for that room would stall a step that readers await behind other streams' backlogs, for the sake of a restart that may never change its attributes.
+
+**Tests.** `test_adios2_mark_after_restart_is_rounded`, `test_late_mark_among_*` and `test_a_restart_from_before_the_rounded_mark_is_taken`.

@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from lab import Lab, expect
+from lab import Lab, expect, open_bug
 from lab.adios import adios, throws
 
 
@@ -90,3 +90,31 @@ def test_late_mark_among_many_variables_is_rounded(lab: Lab) -> None:
     output = "append s; begin; put v0 1 0 -999; end; close"
     wrote = adios(f"{marks} mark v0/_FillValue -999; {output}", KeepBits=3, FirstStep=7)
     expect(throws(wrote, "only now"), wrote)
+
+
+def test_late_mark_among_thousands_of_variables_is_rounded(lab: Lab) -> None:
+    """Even their names are more than the stream's record has room for."""
+    lab.up()
+    names = [f"tracer_concentration_in_sea_water_{each}" for each in range(1200)]
+
+    def step(number: int, put: list[str], marked: list[str]) -> list[str]:
+        marks = "".join(f"mark {name}/_FillValue -999;" for name in marked)
+        puts = "".join(f"put {name} 1 0 -999;" for name in put)
+        return adios(f"{marks} append s; begin; {puts} end; close", KeepBits=3, FirstStep=number)
+
+    assert step(0, names, names[:2]) == []
+    assert step(1, [*names[:9], "new"], [*names[:2], "new"]) == []
+    for late in names[5], names[-1]:
+        wrote = step(2, names[:1], [names[0], late])
+        expect(throws(wrote, f"'{late}' gets its _FillValue only now"), wrote)
+
+
+@open_bug("adios2_mark_after_restart_is_rounded")
+def test_late_mark_among_thousands_of_marks_is_rounded(lab: Lab, trigger: bool) -> None:
+    """No two variables are alike, so the stream's record has no room for them."""
+    lab.up()
+    marks = "".join(f"mark v{n}/missing_value {7000 + n * trigger};" for n in range(2000))
+    puts = "".join(f"put v{n} 1 0 -999;" for n in range(2000))
+    assert adios(f"{marks} write s; begin; {puts} end; close", KeepBits=3) == []
+    output = "mark v0/_FillValue -999; append s; begin; put v0 1 0 -999; end; close"
+    expect(throws(adios(output, KeepBits=3, FirstStep=1), "only now"), "the mark was taken")
