@@ -36,7 +36,7 @@ Nobody listed these when they were made. A review of the manual's changes found 
 
 | 0.4.0 said | Now | Why, and what would restore it |
 |---|---|---|
-| No stream takes another's window | Only its next step and a declared window are safe | An undeclared window is a guess from past steps. Keeping it for a stream's largest step [deadlocked a commoner program](bugs/second_step_takes_room_under_shared_quota.md). That bug is open |
+| No stream takes another's window | Only its next step and a declared window are safe | An undeclared window is a guess from past steps. Keeping it for a stream's largest step [deadlocked a commoner program](bugs/second_step_takes_room_under_shared_quota.md) |
 | A reader declares a window for many open steps | For more than one | 0.4.0 deadlocked at two as well, in a full cluster. [Nobody has declared that need](undeclared-needs.md), and a backlog cannot be dropped |
 | A repeated put succeeds | It may be `unavailable` while more of its nodes are out than the parity covers | 0.4.0 vouched for bytes that might be lost. For nodes that are dead, waiting is the only true answer. For those that recover, [asking them](bugs/repeat_waits_for_repair_of_other_step.md) would restore it, and that bug is open |
 | The last three freed steps are remembered | Not by a dormant stream, nor if they were freed with their catalogs away | 0.4.0 did not remember those either. Their records are what had to leave the ledger. The repeat gets `already_freed`, and nothing is delivered twice |

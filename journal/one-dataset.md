@@ -15,6 +15,10 @@ So a new folder names its first axis after the time, and `step` is a plain coord
 folders, with an error. Folders that have begun keep their axis, and so does one whose first step has no time.
 For those the trap remains, unless they are opened through the engine.
 
+Another model tried eleven more forms of such a dataset on that CDO. These did not give the two means: a `calendar`, `bounds`, `climatology`, `forecast_period`, `realization` or `_CoordinateAxisType` on `step`,
+units that CDO cannot parse, and `step` as unsigned or as text. All exited with 0. Only the two with no variable named after the axis were right. But then xarray's `sel(step=5)` takes the sixth row, whatever its step, which is
+a silent wrong answer for programs that work today. Renaming the axis when a late time arrives would break those programs in mid-run, and give CDO rows with no date. So it stays. CDO does warn that it has skipped the time.
+
 ## The view
 
 xarray, the netCDF layer and a converter must agree on rows, names and missing values, so `src/dataset` settles those once.

@@ -20,6 +20,17 @@ While a writer is in `MPI_Finalize`, a thread asks for the flag, and ends the st
 **Left.** With such a reader the stream ends as before. The reader must end before the exit code exists, and nothing tells a rank that has a turn to come from one that has none.
 A separate MPI job of readers that does not use the plugin counts as such a reader, since the library calls no MPI. So does the record after one has left.
 
+**Checked** by a model that wrote none of this, which finds no fix for that rest. Open MPI's `MPI_Finalize` waits for every rank, so a reader in the job must be told something before any exit code exists.
+
+| What the reader could get | Why not |
+|---|---|
+| Nothing, until the exit | The job hangs |
+| An error in place of the end | Every coupled job that succeeds would fail |
+| The end, once all other ranks are readers or in `MPI_Finalize` | A rank that never loaded the plugin is neither, so that hangs too |
+| The end only if its run's name is the writer's | It would spare separate jobs of readers, but the programs of one `mpiexec` may have two names, and then hang |
+
+The steps that the reader got are whole, and a later turn's `Append` throws. So the job fails, and only the reader's end is false. `test_adios2_reader_of_the_job_misses_its_failure` is expected to fail.
+
 **A hang that the fix brought.** An observer that opened steps by number never said so. A reader that began before the stream existed said so again only after its first step, which it may never get.
 Either then waited for an end that waited for it. One that has had no step now repeats it while it waits, after 1 s at first and after 30 s at last. An observer says it only when it has to wait,
 so the plugin's other ranks and the dataset view, which open steps that are there, do not count. A flag in every open would need no repeats, but a new field and a new answer in the protocol.

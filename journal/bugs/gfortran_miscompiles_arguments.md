@@ -18,6 +18,10 @@ A second review printed the descriptors under gfortran 12, at `-O0` and `-O2`. T
 same values. That of the `class(*)` differs from a plain array's only in its address. So no check can refuse either without refusing right programs.
 It also found that the initialised pointer is still dropped if it first passes through the program's own optional argument, which takes it for an absent one.
 
+A third model looked for anything that a callee could ask, under gfortran 12 at `-O0` and `-O2`. The wrong section and a right pointer to `salt` agree in their values, stride and
+`is_contiguous`. The components that came through `class(*)` have a plain array's stride, and are contiguous. `present` is false for the initialised pointer, as for no argument.
+`-Wall -Wextra` says nothing. It agrees that no fix is possible, short of refusing every array under that compiler.
+
 ## For a report to GCC
 
 These have not been filed, and GCC's tracker was not searched for them. Each is wrong code from a valid program, on x86-64 Linux, at `-O0` and `-O2`.

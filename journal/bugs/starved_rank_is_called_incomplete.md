@@ -34,4 +34,8 @@ A connection that stays open would be cheaper still, but a voter has places for 
 
 **Why not.** It is one more thread in each client, which wakes four times a second, and a client then had six where five are promised (`test_more_threads_than_promised`). That is too much for half a fix. The review holds for a process that is stopped, swapped out or throttled as a whole.
 
+**A third check,** by a model that wrote none of this. The only evidence that a starved rank leaves is its host's kernel, which keeps its connections alive. A stopped or frozen rank leaves the same,
+and the fifth promise demands a report of that one. So waiting on it would turn a false report into a hang. To see what the report costs, a rank was stopped between two puts of a step
+until its reader got `incomplete`, three times. Each time the rank woke and finished, the same reader then got the step whole, and the stream ended cleanly. Nothing is lost unless the reader gives the step up.
+
 **Tests.** `HeldThread.CostsAProducerNoLease`, and `test_starved_rank_is_called_incomplete`, which may fail.
