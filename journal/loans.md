@@ -54,4 +54,4 @@ something. That needs no clock: a caller that still waits is refused again. Acce
 
 - A cluster that is upgraded while full has no loan for its catalogs that are away. It takes that from the first memory that is free, or from steps that are on flash. With neither, a return passes `--memory` as it did.
 - A group of thousands of ranks that subscribes behind a backlog now gets a needed step's means to borrow. It is still refused if nothing can be lent.
-- A catalog that shares its boxes with a step that stays frees little by leaving. In a full cluster it then gets no loan, and its return counts those boxes twice for a moment. Two seeds in 15,000 of the search [call that an overdraft](bugs/returning_catalog_is_counted_twice.md).
+- A catalog that shares its boxes with a step that stays frees little by leaving. In a full cluster it then gets no loan, so its return [is charged only what room there is](bugs/returning_catalog_is_counted_twice.md).

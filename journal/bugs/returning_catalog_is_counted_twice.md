@@ -6,13 +6,18 @@
 together were counted at up to 2 MiB more than the node may hold.
 
 **Cause.** The catalog shares its boxes with a step that stays, so it freed little by leaving, and got no loan. Its return is charged for those boxes,
-since the other step may go meanwhile. By reading, `ReturnToTiling` then finds them and builds nothing, so a node really takes only the catalog's
-pages. That was not measured.
+since the other step may go meanwhile. `ReturnToTiling` then finds them and builds nothing: in seed 11748, returns that were charged 2,637,408 bytes had 139,140 of
+pages, and added 906. So the count was wrong, and no node had that memory.
 
-**Fix.** **Still open,** and no fix was built. Refusing the return would lock the reader out of a full cluster. Keeping the catalog would stop both
-steps' catalogs from leaving, since one must go first. The ledger could remember which boxes a catalog left, and hold them during its return. That is
-a new reference, in snapshots and in a salvage too.
+**Fix.** A charge serves to keep room free, and one past the budget keeps none. So a return is charged what room there is for it, and at least its pages with their
+copies in snapshots. Where the loan covers the whole catalog, nothing changes. Boxes that do have to be built are counted when they are.
 
-**Test.** `RoomSearchOfOpenBugs.ReturningCatalogIsCountedTwice`, which is skipped while it shows the bug.
+| Other options | Why not |
+|---|---|
+| Refuse the return | It would lock the reader out of a full cluster |
+| Keep the catalog | Neither step's could leave, since one must go first |
+| Remember which boxes a catalog left, and hold them during its return | A new reference, in snapshots and in a salvage too |
 
-**Cost.** None so far.
+**Test.** Seeds 11748 and 14624 of `RoomSearchOfRareSeeds`.
+
+**Cost.** If the step that shares the boxes is freed during the return, new puts may take its room. The catalog then passes the budget by up to its size, as any does that has no loan.

@@ -211,23 +211,11 @@ TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
 }
 
 TEST(RoomSearchOfRareSeeds, FindsNoneOfTheirBugsAgain) {
-  for (const std::uint64_t seed :
-       {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623, 11321, 14156}) {
+  for (const std::uint64_t seed : {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623,
+                                   11321, 11748, 14156, 14624}) {
     const std::string failure = FailureOf(seed);
     EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
   }
-}
-
-// Expected to fail: see journal/bugs/returning_catalog_is_counted_twice.md. Another change may
-// shift a seed's history, so each may also pass.
-TEST(RoomSearchOfOpenBugs, ReturningCatalogIsCountedTwice) {
-  std::string failures;
-  for (const std::uint64_t seed : {11748, 14624}) {
-    const std::string failure = FailureOf(seed);
-    EXPECT_TRUE(failure.empty() || failure.starts_with("an overdraft")) << failure;
-    failures += failure;
-  }
-  if (!failures.empty()) GTEST_SKIP() << "an open bug: " << failures;
 }
 
 INSTANTIATE_TEST_SUITE_P(Shard, RoomSearch, testing::Range<std::uint64_t>(0, kShards));

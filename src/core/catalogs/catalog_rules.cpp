@@ -22,6 +22,16 @@ void Unlist(Catalogs& all, const StagedStep& staged) {
   all.away->erase({staged.metadata.whole, staged.generation});
 }
 
+// It holds what room there is for the whole catalog, and at least that of its pages. To count more
+// would keep nothing free, and its boxes take nothing if another step still has them.
+std::uint64_t ChargeForReturn(const State& state, const StagedStep& staged,
+                              const Edition& edition) {
+  const std::uint64_t room =
+      Excess(MetadataBudget(state), state.metadata_bytes + state.promised_metadata);
+  const std::uint64_t pages = (kSnapshotCopies + 2) * edition.bytes;
+  return std::min(staged.metadata.whole, std::max(room, pages));
+}
+
 // After any change to the record, or to the catalog's stage.
 void ReckonCatalog(State& state, const StagedStep& staged, CatalogRecord& record) {
   const auto set = [](std::uint64_t& part, std::uint64_t& sum, std::uint64_t value) {
@@ -31,7 +41,9 @@ void ReckonCatalog(State& state, const StagedStep& staged, CatalogRecord& record
   const bool away = staged.catalog.stage == CatalogStage::kAway;
   const bool returning = staged.catalog.stage == CatalogStage::kReturning;
   const std::uint64_t own = MetadataOf(record) + record.page_bytes;
-  set(record.metadata_bytes, state.metadata_bytes, own + (returning ? staged.metadata.whole : 0));
+  std::uint64_t charge = returning ? record.metadata_bytes - record.settled_metadata : 0;
+  if (returning && charge == 0) charge = ChargeForReturn(state, staged, record.edition.value());
+  set(record.metadata_bytes, state.metadata_bytes, own + charge);
   set(record.settled_metadata, state.settled_metadata, own);
   RepayBacklogLoan(state);
 
