@@ -212,7 +212,7 @@ TEST_P(RoomSearch, FindsNoNeedlessWaitDeadlockOrOverdraft) {
 
 TEST(RoomSearchOfRareSeeds, FindsNoneOfTheirBugsAgain) {
   for (const std::uint64_t seed : {1280, 1748, 2315, 2525, 2991, 3458, 3656, 4282, 4892, 6695, 8623,
-                                   11321, 11748, 14156, 14624}) {
+                                   11321, 11748, 14156, 14624, 20802}) {
     const std::string failure = FailureOf(seed);
     EXPECT_TRUE(failure.empty()) << "seed " << seed << ": " << failure;
   }

@@ -149,7 +149,8 @@ Wait Waits::Of(const StagedStep& staged) {
       (!ComesFirst(state_, state_.streams.at(staged.stream), staged.step) &&
        oldest != staged.step && !staged.suspended() && !HasMetadataRoomToFill(state_, staged))) {
     return {WaitCause::kLedger,
-            fmt::format("the ledger is full; step {} must be released first", oldest)};
+            fmt::format("the ledger is full; step {} must be released first{}", oldest,
+                        AdviceOnOpenSteps(state_, state_.streams.at(staged.stream), staged.step))};
   }
   return ForMemory(staged);
 }
