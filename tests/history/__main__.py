@@ -180,13 +180,19 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
     mounts = (
         Mounts(nemesis, nemesis.cluster) if isinstance(nemesis.cluster, MountedCluster) else None
     )
+
+    def legs(given: Settings) -> list[Legs]:
+        folder, doomed = nemesis.log.folder, bool(args.disaster_seconds)
+        return [Legs(WAYS[way], given, args.python, folder, doomed=doomed) for way in args.legs]
+
     if args.disaster_seconds:
         # No join without a drain, which lists it: the cluster file must name a node that survives.
-        between = [losses.crash, losses.lose_disk, losses.kill_all, changes.drain_and_lose]
+        between = [losses.crash, losses.lose_disk, losses.kill_all]
+        between += [] if args.racks else [changes.drain_and_lose]
         doomed = replace(settings, seconds=args.disaster_seconds, streams=DOOMED_STREAMS)
         disasters = Disasters(nemesis, changes, mounts.deck() if mounts else between)
         deck = mounts.disasters if mounts else getattr(disasters, args.disasters)
-        under_load(doomed, nemesis.log, partial(disasters.run, deck))
+        under_load(doomed, nemesis.log, partial(disasters.run, deck), legs(doomed))
     decks: dict[str, list[Fault]] = {
         "losses": losses.deck(),
         "ailments": Ailments(nemesis).deck(),
@@ -207,8 +213,7 @@ def fail_under_load(args: argparse.Namespace, nemesis: Nemesis) -> None:
         with crowded(nemesis.cluster) if args.crowd else nullcontext():
             nemesis.run(seconds, faults, rests)
 
-    legs = [Legs(WAYS[way], settings, args.python, nemesis.log.folder) for way in args.legs]
-    under_load(settings, nemesis.log, strike, legs)
+    under_load(settings, nemesis.log, strike, [] if args.disaster_seconds else legs(settings))
     nemesis.cluster.check_for_crashes()
     copy_logs(nemesis.cluster, nemesis.log.folder)
     if not isinstance(nemesis.cluster, RoutedCluster):  # Its nodes are not of `sluice up`.

@@ -92,7 +92,9 @@ class Changes:
         while True:
             status = self._cluster.await_health()
             others = [each for each in status["nodes"] if each["id"] != node["id"]]
-            if len(domains_of(status | {"nodes": others})) > 2 * status["losses_covered"]:
+            has_racks = status["survives"] != "rack" or len({each["rack"] for each in others}) > 2
+            domains = len(domains_of(status | {"nodes": others}))
+            if has_racks and domains > 2 * status["losses_covered"]:
                 return status
             self.join()
 

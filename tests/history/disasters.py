@@ -6,14 +6,14 @@ from operator import itemgetter
 
 from .changes import Changes
 from .cluster import domains_of, frozen, has_a_dead_node, is_settled, kill, reboot, remains_of, wipe
-from .nemesis import REPAIR_SECONDS, Fault, Nemesis
+from .nemesis import REPAIR_SECONDS, Fault, Nemesis, is_one_rack
 from .record import Event
 
 # What a disaster may take beyond steps in memory: most of the voters' logs, more disks than are
 # covered, or every record of the cluster.
 LOSSES = ("voters", "disks", "everything")
 HOARDING_SECONDS = 4
-DECKS = ("losses", "upkeep", "changes")
+DECKS = ("losses", "upkeep", "changes", "reboots")
 
 Disaster = Callable[[Event], None]
 
@@ -32,6 +32,12 @@ class Disasters:
         deck += [self.discard_a_last_copy, self.wipe_all]
         self._random.shuffle(deck)
         return [*deck, self.reboot_all]
+
+    def reboots(self) -> list[Disaster]:
+        """No more disks are lost than are covered."""
+        deck: list[Disaster] = [self.reboot_all, self.reboot_all_twice, self.reboot_most_voters]
+        deck += [self.reboot_too_many, self.reboot_all_and_lose_disks]
+        return self._random.sample(deck, len(deck))
 
     def upkeep(self) -> list[Disaster]:
         """Fragments on flash move, and every host reboots the moment that it is called safe."""
@@ -201,7 +207,7 @@ class Disasters:
     def _strike(self, status: Event, rebooted: list[Event], wiped: list[Event]) -> None:
         happens = {
             "voters": 2 * voters_among(rebooted) > voters_among(status["nodes"]),
-            "disks": len(domains_of(status | {"nodes": wiped})) > status["losses_covered"],
+            "disks": not is_covered(status, wiped),
             "everything": len(wiped) == len(status["nodes"]),
         }
         loses = [loss for loss in LOSSES if happens[loss]]
@@ -213,6 +219,12 @@ class Disasters:
         self._nemesis.restart(accept_loss=happens["disks"])
         self._cluster.await_health()
         self._nemesis.log.write("recovered")
+
+
+def is_covered(status: Event, nodes: list[Event]) -> bool:
+    if status["rack_protected"] and status["survives"] == "rack" and is_one_rack(nodes):
+        return True
+    return bool(len(domains_of(status | {"nodes": nodes})) <= status["losses_covered"])
 
 
 def has_evicted_steps(status: Event) -> bool:

@@ -8,6 +8,8 @@ import sys
 import time
 import zlib
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
@@ -85,11 +87,15 @@ class Program:
         start = rank * ROWS, 0
         with sluice.connect().writer(self.stream, rank, run=f"leg-{leg}") as writer:
             for step, fields in self.steps(leg, rank, first, end):
-                how = Random(f"{leg} {rank} {step}").choice(("draft", "started"))
+                how = Random(f"{leg} {rank} {step}").choice(("draft", "started", "hurried"))
                 if how == "draft":
                     with writer.begin(step, declaration) as draft:
                         for name, values in fields.items():
                             draft.add({name: values}, start=start)
+                elif how == "hurried":
+                    put_one = partial(writer.start_put, step, declaration=declaration, start=start)
+                    self._put_in_a_hurry(put_one, fields)
+                    writer.put(step, {}, declaration)
                 else:
                     puts = [
                         writer.start_put(step, {name: values}, declaration, start=start, seal=False)
@@ -98,6 +104,24 @@ class Program:
                     for put in [*puts, writer.start_put(step, {}, declaration)]:
                         put.wait()
                 self.note("saved", leg=leg, rank=rank, until=step + 1, by=how)
+
+    def _put_in_a_hurry(self, start_put: Callable[..., Any], fields: Fields) -> None:
+        """Only the puts that fail are repeated, so a false acknowledgement would leave a hole."""
+        from sluice.errors import CancelledError, RetryableError
+
+        left, timeout = dict(fields), 0.001 * 2 ** Random().uniform(0, 5)
+        while left:
+            puts = {}
+            with suppress(CancelledError):
+                for name, values in left.items():
+                    puts[name] = start_put({name: values}, seal=False, timeout=timeout)
+            for name, put in puts.items():
+                with suppress(CancelledError, RetryableError):
+                    put.wait()
+                    del left[name]
+            if left:
+                self.note("repeating", puts=len(left))
+            timeout *= 4
 
     def _write_file(self, leg: int, first: int, end: int) -> None:
         kind: type[SerialFile | SharedFile] = SerialFile if self.way.writers == 1 else SharedFile
@@ -135,7 +159,12 @@ class Program:
             asked_ns = time.monotonic_ns()
             try:
                 step = persist(reader.next)
-                got = persist(step.read, wanted)
+                try:
+                    got = persist(step.read, wanted)
+                except errors.DataLostError:
+                    self.note("lost", rank=rank, step=step.number)
+                    persist(step.release)
+                    continue
                 cells = [self.cell(got, each, slice(None)) for each in range(self.way.writers)]
                 placed = not self.way.is_netcdf or is_placed(got["time"], got["grid"], step.number)
                 seen = {"step": step.number, "cells": cells, "placed": placed}

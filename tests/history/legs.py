@@ -11,7 +11,7 @@ from pathlib import Path
 from random import Random
 
 from .cluster import run_sluice
-from .lineage import Way
+from .lineage import Model, Way
 from .machine import MachineLog
 from .record import read_events
 from .spans import Spans, fate_of_a_carrier
@@ -21,6 +21,7 @@ TICK_SECONDS = 0.25
 TICKS_PER_MODEL_FAULT = 12
 TICKS_PER_READER_FAULT = 200
 TRY_AGAIN = 75
+KILLED = 128  # and the signal's number
 MPI = ("mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "-x", "LD_PRELOAD")
 MPI_OPTIONS = (
     "--bind-to",
@@ -61,7 +62,11 @@ def kill_families(pids: Sequence[int]) -> None:
 
 
 class Legs:
-    def __init__(self, way: Way, settings: Settings, python: Path, record: Path) -> None:
+    def __init__(
+        self, way: Way, settings: Settings, python: Path, record: Path, *, doomed: bool
+    ) -> None:
+        """If it is `doomed`, it is to meet disasters."""
+        self._doomed = doomed
         self._way = way
         self._settings = settings
         self._python = python
@@ -96,6 +101,8 @@ class Legs:
                 self._start(
                     self._words("read_archive", leg, 0 if is_last else max(0, first - 8))
                 ).wait()
+            if self._doomed and any(code > 0 and code < KILLED for code in exit_codes):
+                checkpoint = min(checkpoint, self._read_until())
             leg += 1
 
     def _run_leg(self, leg: int, first: int, end: int) -> list[int]:
@@ -173,6 +180,11 @@ class Legs:
                 until[event["rank"]] = max(until[event["rank"]], event["until"])
         return until
 
+    def _read_until(self) -> int:
+        """Where to go on after a loss: at the last step that the archive and all readers have."""
+        own = [e for e in read_events(self._log.path, '"leg_') if e["way"] == self._way.name]
+        return Model(self._way, own).last_step_kept()
+
     def _run_reader(self, rank: int) -> None:
         """All are on one host, so that they can carry each other's gets."""
         random = Random(f"{self._way.name} {self._settings.seed} {rank}")
@@ -204,6 +216,7 @@ class Legs:
             "--netcdf=his.nc",
             f"--archive={self._folder}/out",
         ]
+        words += ["--archive-options=--replace"] * self._doomed
         words += [f"--consumers=maps:{self._way.readers}", "--"]
         ranks = [*MPI, *MPI_OPTIONS, "-n", str(self._way.writers)]
         return words + ranks if self._way.writers > 1 else words

@@ -5,7 +5,7 @@ which all were saved, so each step that survives belongs to the last leg that be
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from math import inf
 from operator import itemgetter
@@ -29,12 +29,14 @@ WAYS = {
     way.name: way
     for way in (Way("calls", 6, 12, is_netcdf=False), Way("netcdf", 1, 2), Way("pnetcdf", 3, 2))
 }
+Span = tuple[float, float]
 WAITS = {"IncompleteError", "ProducerLostError"}
 
 
 class Model:
-    def __init__(self, way: Way, events: list[Event]) -> None:
+    def __init__(self, way: Way, events: list[Event], disasters: Sequence[Span] = ()) -> None:
         self.way = way
+        self._disasters = disasters
         self.events = sorted(events, key=itemgetter("ns"))
         self.legs = self.of("begun")
         self._writes: dict[tuple[int, int, int], Event] = {}
@@ -70,6 +72,38 @@ class Model:
         keys = ((leg["leg"], leg["end"] - 1, rank) for rank in range(self.way.writers))
         return all(key in self._writes and self._writes[key]["ns"] < ns for key in keys)
 
+    def leg_that_left(
+        self, results: dict[int, int | None], told_lost: set[int], doubted_from: float, ns: int
+    ) -> int | None:
+        """The last that had finished with just those steps, apart from reported losses."""
+        for leg in (leg["leg"] for leg in reversed(self.legs) if self.has_finished(leg, ns)):
+            lineage = self.lineage(leg)
+            missing = lineage.keys() - results.keys() - told_lost
+            if results.items() <= lineage.items() and all(each >= doubted_from for each in missing):
+                return int(leg)
+        return None
+
+    def is_doomed(self, error: Event) -> bool:
+        """Whether there has been a disaster, and no launch has since begun and succeeded."""
+        successes = (
+            e for e in self.of("ended") if e["ns"] < error["ns"] and not any(e["exit_codes"])
+        )
+        since = max((self.legs[each["leg"]]["ns"] for each in successes), default=0)
+        since = 0 if "rank" in error else since  # A reader may lag.
+        return any(began < error["ns"] and since < ended for began, ended in self._disasters)
+
+    def last_step_kept(self) -> int:
+        kept = [each["steps"] for each in self.of("archive")[-1:]] or [0] * self.way.is_netcdf
+        for rank in range(self.way.readers):
+            steps: set[int] = set()
+            for event in (each for each in self.of("got", "told") if each["rank"] == rank):
+                if event["type"] == "leg_got":
+                    steps.add(event["step"])
+                elif event["code"] == "RewoundError":
+                    steps = {step for step in steps if step < event["step"]}
+            kept.append(min(set(range(len(steps) + 1)) - steps))
+        return max(0, int(min(kept)) - 1)
+
     def restarts_before(self, ns: int) -> list[int]:
         return [leg["first"] for leg in self.legs[1:] if leg["ns"] < ns]
 
@@ -79,7 +113,9 @@ def models(record: Record) -> list[Model]:
     for event in record.machines.get(0, []):
         if event["type"].startswith("leg_"):
             events[event["way"]].append(event)
-    return [Model(WAYS[name], own) for name, own in events.items()]
+    began, ended = ([e["ns"] for _, e in record.events(kind)] for kind in ("disaster", "recovered"))
+    disasters = list(zip(began, [*ended, inf], strict=False))
+    return [Model(WAYS[name], own, disasters) for name, own in events.items()]
 
 
 def readers_end_with_the_last_legs(record: Record) -> Iterator[str]:
@@ -92,8 +128,10 @@ def _follow_reader(model: Model, rank: int) -> Iterator[str]:
     """It keeps what it gets, and drops what it is told to."""
     results: dict[int, int | None] = {}
     released: set[int] = set()
+    told_lost: set[int] = set()
+    doubted_from = inf  # After a salvage, until the next rewind.
     ended_after = None
-    for event in (each for each in model.of("got", "released", "told") if each["rank"] == rank):
+    for event in (e for e in model.of("got", "released", "told", "lost") if e["rank"] == rank):
         step, code = event["step"], event.get("code")
         if event["type"] == "leg_released":
             released.add(step)
@@ -105,26 +143,34 @@ def _follow_reader(model: Model, rank: int) -> Iterator[str]:
                 yield f"{event}, of leg {leg}, after a later leg had saved steps from there"
             if step in released or results.setdefault(step, leg) != leg:
                 yield f"{event}, again with no word of a rewind"
-            if step > 0 and step - 1 not in results:
+            if step > doubted_from:
+                told_lost.update(range(int(doubted_from), step))
+            if step > 0 and step - 1 not in results and step - 1 not in told_lost:
                 yield f"{event}, passing over a step"
+        elif (event["type"] == "leg_lost" or code == "DataLostError") and model.is_doomed(event):
+            if code and step is not None:
+                doubted_from = min(doubted_from, step)
+            elif not code:
+                told_lost.add(step)
         elif code == "RewoundError" and step in model.restarts_before(event["ns"]):
             results = {number: leg for number, leg in results.items() if number < step}
             released &= results.keys()
+            told_lost.update(range(int(min(doubted_from, step)), step))
+            told_lost = {number for number in told_lost if number < step}
+            doubted_from = inf
         elif code == "EndOfStreamError":
-            done = [leg["leg"] for leg in model.legs if model.has_finished(leg, event["ns"])]
-            ended_after = next((leg for leg in done[::-1] if model.lineage(leg) == results), None)
+            ended_after = model.leg_that_left(results, told_lost, doubted_from, event["ns"])
             if ended_after is None:
                 yield f"{event}, with other steps than any leg ended with"
-        elif code not in WAITS and not (
-            code == "AbortedError" and _may_be_discarded(model, event, results)
-        ):
+        elif code not in WAITS and not _may_be_discarded(model, event, len(results)):
             yield f"{event}, for no cause"
     if ended_after != len(model.legs) - 1:
         yield f"reader {rank} of {model.way.name} never reached the end of the last leg"
 
 
-def _may_be_discarded(model: Model, error: Event, results: dict[int, int | None]) -> bool:
-    return any(first <= len(results) for first in model.restarts_before(error["ns"]))
+def _may_be_discarded(model: Model, error: Event, step: int) -> bool:
+    restarts = model.restarts_before(error["ns"])
+    return error.get("code") == "AbortedError" and any(first <= step for first in restarts)
 
 
 def archives_have_the_last_legs(record: Record) -> Iterator[str]:
@@ -149,11 +195,13 @@ def legs_fail_only_when_killed(record: Record) -> Iterator[str]:
         kills = [each for each in model.of("struck") if each["how"] in {"crash", "cancel"}]
         killed_ns = {each["leg"]: each["ns"] for each in reversed(kills)}
         for event in model.of("failed", "ended"):
-            if any(event.get("exit_codes", [1])) and event["ns"] < killed_ns.get(event["leg"], inf):
+            excused = event["ns"] > killed_ns.get(event["leg"], inf) or model.is_doomed(event)
+            if any(event.get("exit_codes", [1])) and not excused:
                 yield f"{event}"
         yield from (f"{each}" for each in model.of("hung", "reader_failed"))
         for opened in model.of("opened"):
-            if opened["records"] < (saved := model.legs[opened["leg"]]["checkpoint"]):
+            saved = model.legs[opened["leg"]]["checkpoint"]
+            if opened["records"] < saved and not model.is_doomed(opened):
                 yield f"{opened}, though {saved} were saved"
 
 
@@ -162,9 +210,11 @@ def summary(record: Record) -> Iterator[str]:
         kinds = Counter(event["type"] for event in model.events)
         saved = Counter(each["by"] for each in model.of("saved"))
         told = Counter(each["code"] for each in model.of("told"))
+        told["DataLostError"] += kinds["leg_lost"]
         struck = Counter(each["how"] for each in model.of("struck"))
         yield (
             f"{model.way.name}: {len(model.legs)} legs, {kinds['leg_writing']} parts written, "
             f"saved by {dict(saved)}, {kinds['leg_got']} gets, {kinds['leg_row']} rows of the "
-            f"archive compared, readers told {dict(told)}, struck by {dict(struck)}"
+            f"archive compared, readers told {dict(+told)}, struck by {dict(struck)}, "
+            f"{kinds['leg_repeating']} rounds of repeats"
         )

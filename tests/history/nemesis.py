@@ -17,6 +17,11 @@ REPAIR_SECONDS = 12  # Repair need never end, if no domain or no room is left fo
 Fault = Callable[[list[Event]], None]
 
 
+def is_one_rack(nodes: list[Event]) -> bool:
+    racks = {node["rack"] for node in nodes}
+    return len(nodes) > 1 and len(racks) == 1 and all(racks)
+
+
 def domains_by_rack(domains: list[list[Event]]) -> list[list[Event]]:
     """Joins those of the first one's rack."""
     rack = domains[0][0]["rack"]
@@ -73,8 +78,7 @@ class Nemesis:
         wipe(nodes)
 
     def announce(self, name: str, nodes: list[Event]) -> None:
-        racks = {node["rack"] for node in nodes}
-        name += " (rack)" if len(nodes) > 1 and len(racks) == 1 and all(racks) else ""
+        name += " (rack)" if is_one_rack(nodes) else ""
         name += " (leader)" if any(node["leader"] for node in nodes) else ""
         self.log.write("fault", name=name, nodes=[node["id"] for node in nodes])
 
