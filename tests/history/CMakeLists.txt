@@ -39,6 +39,11 @@ if(NOT SLUICE_SANITIZER)
   add_test(NAME history.mounts
            COMMAND ${local} --disaster-seconds 25 --seconds 6 --faults mounts --streams tiny hoarded)
   set_tests_properties(history.mounts history.partitions PROPERTIES SKIP_RETURN_CODE 77)
+  if(TARGET sluice_python AND TARGET sluice_netcdf)
+    add_test(NAME history.legs
+             COMMAND ${local} --seconds 10 --faults losses --streams tiny --legs netcdf --python ${Python_EXECUTABLE}
+                     --nodes 6 --hosts a,b,c,d,e,f --racks r1,r2,r3 --survive rack)
+  endif()
 endif()
 # A run has some 70 busy processes, and judges how long their calls take.
 if(SLUICE_SANITIZER STREQUAL "thread")
