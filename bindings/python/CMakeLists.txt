@@ -36,7 +36,7 @@ file(CONFIGURE OUTPUT ${info}/METADATA CONTENT "Metadata-Version: 2.1\nName: slu
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 Python_add_library(sluice_python MODULE WITH_SOABI
                    native/calls.cpp native/convert.cpp native/dataset.cpp native/module.cpp
-                   native/pieces.cpp)
+                   native/pending_put.cpp native/pieces.cpp)
 sluice_unity(sluice_python)
 target_link_libraries(sluice_python PRIVATE sluice_dataset pybind11::headers)
 target_link_options(sluice_python PRIVATE LINKER:--version-script=${exports})

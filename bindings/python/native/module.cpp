@@ -13,7 +13,9 @@
 #include "dataset.h"
 #include "packing/conversion.h"
 #include "packing/marks.h"
+#include "pending_put.h"
 #include "pieces.h"
+#include "quick.h"
 #include "sluice/client.h"
 
 namespace sluice::python {
@@ -21,22 +23,26 @@ namespace {
 
 using Arg = py::handle;
 
-struct PendingPut {
-  Borrowed<Source> memory;
-  Pending<void> call;  // Destroyed first, which ends the client's use of the memory.
-};
+// As pybind11 takes a bool.
+bool ToFlag(Arg seal) {
+  py::detail::make_caster<bool> flag;
+  if (!flag.load(seal, /*convert=*/true)) RaiseWrongType("seal", "a bool", seal);
+  return flag;
+}
 
-PendingPut StartPut(const Writer& writer, Arg step, const Declaration* declaration,
-                    std::uint64_t edition, Arg pieces, bool seal, Arg timeout, Arg buffer) {
-  const PutOptions options{.seal = seal,
+py::object StartPut(Arg self, Arg step, Arg declared, Arg edition, Arg pieces, Arg seal,
+                    Arg timeout, Arg buffer, Arg kind) {
+  const auto& writer = self.cast<const Writer&>();
+  const auto* const declaration = declared.cast<const Declaration*>();
+  const PutOptions options{.seal = ToFlag(seal),
                            .timeout = ToTimeout(timeout),
                            .buffer = ToNatural(buffer, "a buffer's size in bytes"),
-                           .edition = edition};
+                           .edition = edition.cast<std::uint64_t>()};
   Borrowed<Source> memory = Borrow<Source>(pieces, /*lasting=*/true);
   Pending<void> call = declaration != nullptr
                            ? writer.StartPut(ToStep(step), *declaration, memory.pieces, options)
                            : writer.StartPut(ToStep(step), memory.pieces, options);
-  return {std::move(memory), std::move(call)};
+  return PendingPutOf({std::move(memory), std::move(call)}, kind);
 }
 
 void Put(const Writer& writer, Arg step, const Declaration* declaration, std::uint64_t edition,
@@ -49,7 +55,8 @@ void Put(const Writer& writer, Arg step, const Declaration* declaration, std::ui
   });
 }
 
-void Add(const Draft& draft, Arg pieces, Arg timeout, Arg buffer) {
+py::object Add(Arg self, Arg pieces, Arg timeout, Arg buffer) {
+  const auto& draft = self.cast<const Draft&>();
   AddOptions options;
   Borrowed<Source> memory;
   try {
@@ -60,6 +67,7 @@ void Add(const Draft& draft, Arg pieces, Arg timeout, Arg buffer) {
     throw;
   }
   Await(&Draft::Add, draft, memory.pieces, options);
+  return py::none();
 }
 
 // A method whose only argument is its timeout.
@@ -132,31 +140,21 @@ py::list StatisticsOf(const OpenStep& step, const std::vector<py::tuple>& boxes,
 }
 
 void BindWriter(const py::module_& module) {
-  py::class_<PendingPut>(module, "PendingPut")
-      .def("done", [](const PendingPut& self) { return self.call.Done(); })
-      .def("wait", [](PendingPut& self) { Await(&Pending<void>::Wait, self.call); })
-      .def("wait_copied",
-           [](PendingPut& self) {
-             Await(&Pending<void>::WaitCopied, self.call);
-             std::exchange(self.memory, {});
-           })
-      .def("retry", [](PendingPut& self, Arg timeout) {
-        Await(&Pending<void>::Retry, self.call, ToTimeout(timeout));
-      });
+  BindPendingPut(module);
 
-  py::class_<Draft>(module, "Draft")
-      .def("add", &Add)
-      .def("seal", Timed(&Draft::Seal))
-      .def("drop", &Draft::Drop);
+  py::class_<Draft> draft(module, "Draft");
+  DefQuick<Add, 3>(draft, "add");
+  draft.def("seal", Timed(&Draft::Seal)).def("drop", &Draft::Drop);
 
-  py::class_<Writer>(module, "Writer")
+  py::class_<Writer> writer(module, "Writer");
+  DefQuick<StartPut, 8>(writer, "start_put");
+  writer
       .def("begin",
            [](const Writer& self, Arg step, const Declaration* declaration) {
              return declaration != nullptr ? self.Begin(ToStep(step), *declaration)
                                            : self.Begin(ToStep(step));
            })
       .def("put", &Put)
-      .def("start_put", &StartPut)
       .def("await_declaration",
            [](const Writer& self, Arg step, Arg timeout, const py::object& decode_array,
               const py::object& make) {

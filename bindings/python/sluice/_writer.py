@@ -8,12 +8,12 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from . import _native
 from ._coordinates import Coordinates, coordinates_of
 from ._draft import Draft
-from ._handle import Handle, process, refusal
+from ._handle import Handle
 from ._lists import Start
 from ._model import (
     DEFAULT_TIMEOUT,
@@ -33,67 +33,22 @@ class _Unset(enum.Enum):
     TIMEOUT = enum.auto()
 
 
-class PendingPut:
+class PendingPut(_native.PendingPut):
     """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
 
-    # A step may have hundreds of these, so each is one object, with no Handle of its own.
-    __slots__ = ("__weakref__", "_native", "_process", "_reported")
-
-    def __init__(self, native: _native.PendingPut) -> None:
-        self._native: _native.PendingPut | None = native
-        self._process = process[0]
-        self._reported = False  # Its own end has been returned or raised. An interrupt is not that.
-
-    def done(self) -> bool:
-        """Whether `wait` would return or raise at once."""
-        return self._get().done()
-
-    def wait(self) -> None:
-        """Returns when the put is saved, or raises. Either way the arrays are free again."""
-        native = self._get()
-        try:
-            native.wait()  # Without `_report`, since a step may have hundreds of these.
-        except SluiceError:
-            self._reported = True
-            raise
-        self._reported = True
-
-    def wait_copied(self) -> None:
-        """Returns or raises once the arrays are free. Only `wait` says that the put is saved.
-
-        That is as soon as they are all in the put's `buffer`, or else when the put ends.
-        """
-        self._report(self._get().wait_copied)
+    __slots__ = ("__weakref__",)
 
     def retry(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """As `wait`, but a put that has failed is made again from its `buffer`."""
-        if timeout is not None:
-            _native.check_timeout(timeout)  # Its error must not pass for the put's.
-        self._report(lambda: self._get().retry(timeout))
-
-    def _get(self) -> _native.PendingPut:
-        native = self._native
-        if native is None or process[0] != self._process:
-            raise refusal("the put's writer", is_closed=native is None)
-        return native
-
-    def _cancel(self) -> None:
-        self._native = None
+        self._retry(timeout)
 
     def _has_failed(self) -> bool:
         try:
-            if self._native is not None and self.done():
-                self._get().wait()
+            if self._is_open() and self.done():
+                self._peek()
         except SluiceError:
             return True
         return False
-
-    def _report(self, wait: Callable[[], None]) -> None:
-        try:
-            wait()
-        except SluiceError:
-            self._reported = True
-            raise
 
 
 class Writer:
@@ -177,8 +132,8 @@ class Writer:
             step, pieces, declaration, start, seal, timeout
         )
         room = 0 if buffer is None else whole_bytes(buffer)
-        native = self._handle.get().start_put(step, declared, edition, sources, seal, timeout, room)
-        put = PendingPut(native)
+        native = self._handle.get()
+        put = native.start_put(step, declared, edition, sources, seal, timeout, room, PendingPut)
         self._pending.append(put)
         if room:
             self._buffered.add(put)
@@ -282,15 +237,17 @@ class Writer:
     def _collect(self, *, block: bool) -> None:
         """Forgets the oldest puts that have ended, raising any error that nobody has seen."""
         try:
-            if not block and not self._pending[0]._get().done():
+            if not block and not self._pending[0].done():
                 return
         except IndexError:
             return
         with self._collecting:
-            while self._pending and ((put := self._pending[0])._reported or block or put.done()):
-                put._get()  # A closed or inherited writer is the present call's mistake.
+            while self._pending and (
+                (reported := (put := self._pending[0])._is_reported()) or block or put.done()
+            ):
+                put._check_usable()  # A closed or inherited writer is the present call's mistake.
                 try:
-                    if not put._reported:
+                    if not reported:
                         put.wait()
                 except SluiceError as error:
                     # A handler would take its code for the present call's, and repeat or skip that.
