@@ -202,7 +202,10 @@ void TcpChannel::StopConnecting() {
 }
 
 void TcpChannel::Send(Frame frame) {
-  if (unsent_.Push(std::move(frame)) >= kLargeBodyBytes) return Flush();
+  if (unsent_.Push(std::move(frame)) >= kLargeBodyBytes) {
+    SendQueued();
+    if (!corked_ || receiving_) return;
+  }
   loop_.FlushSoon(*this);
 }
 
@@ -216,7 +219,8 @@ bool TcpChannel::SettleErrand() {
 }
 
 std::shared_ptr<Errand> TcpChannel::Delegate() {
-  if (!accepted_ || state_ != State::kOpen || !writable_ || !SettleErrand()) return nullptr;
+  if (!accepted_ || corked_ || state_ != State::kOpen || !writable_ || !SettleErrand())
+    return nullptr;
   if (unsent_.bytes() == 0 || unsent_.bytes() > kMostErrandBytes) return nullptr;
   Segments segments;
   unsent_.Peek(segments, kMostErrandBytes);
@@ -227,13 +231,17 @@ std::shared_ptr<Errand> TcpChannel::Delegate() {
 }
 
 void TcpChannel::Flush() {
+  SendQueued();
+  if (!receiving_) Cork(false);
+}
+
+void TcpChannel::SendQueued() {
   if (!SettleErrand()) return loop_.ServeAgain(*this);
   if (state_ != State::kOpen || !writable_ || unsent_.bytes() == 0) return;
   Segments segments;
   unsent_.Peek(segments, kBytesPerTurn);
   if (loop_.lender() != nullptr && segments.bytes() >= kLargeBodyBytes) Cork(true);
   const std::size_t sent = SendSome(socket_, segments, loop_.lender(), loop_.pipe());
-  if (!receiving_) Cork(false);
   // A failure is left for the reading side to find, after the peer's last words.
   writable_ = sent == segments.bytes();
   const SendQueue::Chunks done = unsent_.Pop(sent);
@@ -241,7 +249,7 @@ void TcpChannel::Flush() {
 }
 
 // sendfile cannot say that more follows, so a lent body and its checksums would each end a packet.
-// Large replies to requests that arrived together share packets too.
+// Large replies that are sent in one turn share packets too.
 void TcpChannel::Cork(bool corked) {
   if (std::exchange(corked_, corked) == corked || !socket_) return;
   SetOption(socket_, IPPROTO_TCP, TCP_CORK, corked ? 1 : 0);

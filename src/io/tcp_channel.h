@@ -47,6 +47,8 @@ class TcpChannel : public Channel, private Watcher {
   void Serve(std::uint32_t events) override;
   void Flush() override;
   std::shared_ptr<Errand> Delegate() override;
+  // It may leave the socket corked.
+  void SendQueued();
   // Takes back what the errand, if any, could not send. False while another thread is sending it.
   bool SettleErrand();
   // While corked, the socket sends only full packets.

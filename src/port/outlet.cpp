@@ -25,6 +25,9 @@ constexpr std::uint64_t kMostHeapBytes = kMiB;
 // A thread that puts keep busy sends one byte of replies for so many that it stores, or for
 // each one if they never pause.
 constexpr std::uint64_t kStoredPerSent = 4;
+// Each turn polls the network and ends a packet. Small replies share one up to the size of a full
+// fragment, which a put may have to wait for anyway.
+constexpr std::uint64_t kLeastBytesATurn = 256 * kKiB;
 constexpr std::uint64_t kMostBytesATurn = 8 * kMiB;
 
 }  // namespace
@@ -125,7 +128,8 @@ void Outlet::ServeLater() {
 
 void Outlet::Serve() {
   const std::uint64_t allowed = TakeBytesForTurn();
-  for (std::uint64_t served = 0; served <= allowed && !empty() && LinkHasRoom();) {
+  for (std::uint64_t served = 0; !empty() && LinkHasRoom();) {
+    if (served > allowed && served + NextLine().front().reply_bytes > kLeastBytesATurn) break;
     if (UntilItsTurn() > 0s) break;
     turn_.reset();
     std::deque<Read>& line = NextLine();
