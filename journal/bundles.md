@@ -44,6 +44,22 @@ buffer are most of that: no function of the bundle has 1% of the profile. The ne
 
 Letting a draft's announcement and a started seal linger too saves a round trip and a thread's wake-up. On a quiet machine adds then stalled 7.4 to 7.7 ms against 7.2 to 8.1, and started puts as before, so it was not kept.
 
+## In the extension
+
+`PendingPut` is now one object of the extension, and `add` and `start_put` skip pybind11's dispatch. In a loop of one rank on a busy machine, 300 adds took 499 and 542 µs, against 552 and 630 before.
+Of those, the Python method that is left takes about 100, and the bare call 80, which was 135. The rest is claiming the array, checking the piece and copying it.
+
+These are five runs of `bench/calls.py --steps 40` on a quiet machine of 32 cores, with no earlier build beside them. A sixth, on a busy host, had 1.69 and 1.49.
+
+| Way | Stall, ms | Over one call | Median | Goal | A rank's CPU, ms | The nodes' CPU, over one call |
+|---|---|---|--:|--:|---|---|
+| One call | 5.46, 5.76, 5.47, 6.18, 5.78 | | | | 0.62 to 0.67 | |
+| Started | 8.49, 9.29, 8.70, 9.35, 9.26 | 1.55, 1.61, 1.59, 1.51, 1.60 | **1.59** | 2 | 2.0 to 2.2, from 2.7 | 1.31 to 1.35 |
+| Added | 6.46, 7.82, 6.92, 7.41, 7.43 | 1.18, 1.36, 1.27, 1.20, 1.29 | **1.27** | 1.2 | 1.2 to 1.3, from 1.3 | 1.29 to 1.34 |
+
+Started puts meet their goal. Adds gained nothing that shows, so my guess that Python was most of their cost was wrong. The limit is one call's stall, and the goal allows a rank 0.5 ms more CPU, where it takes 0.6.
+Left to try: `begin` compares the whole declaration, which takes about 50 µs, where a put goes by its edition. And each add allocates its box twice.
+
 ## Index lists
 
 Each add against an index list stored the list again, and had its own record and layout. With 8 ranks a draft of 300 stalled 4.1 times as long as one call, and cost the nodes 3.5 times the CPU.
@@ -115,4 +131,5 @@ Twice SST's best would be 0.5 ms a step, which is one small put of a lone rank. 
 
 ## The price of small puts
 
-This is unchanged. Drafts and bundles fit a step's price, but small blocking puts are mirrored one by one, and still [need `puts_per_rank`](bugs/tiny_puts_pass_quota.md) near a quota. A stream's first step cannot be foreseen, so only restriping would cure that.
+Drafts and bundles fit a step's price. Small blocking puts are mirrored one by one, and steps are priced by the puts so far, [also under a quota](bugs/steps_declared_ahead_pass_quota.md).
+A step whose puts alone take more than its cap [passes it](bugs/tiny_puts_pass_quota.md), and only restriping would cure that. `puts_per_rank` is still needed where [only a late rank makes small puts](bugs/late_ranks_tiny_puts_get_too_large.md), after the others have filled memory.

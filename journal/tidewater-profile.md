@@ -18,7 +18,7 @@ Release builds of 0.5.0 and ddf0a710 took four turns each on a virtual machine o
 `bulk` is 1.5% slower, and was slower in each turn. The only new item in its profile is the data threads' look at their cards' queues, at 0.3% of the machine.
 
 Tidewater's stall is 3% longer in the two quiet turns. Its writers now sometimes get two steps ahead of the readers, presumably since puts go first. Such a step joins a backlog, and so is packed.
-That is as designed, and takes about 2% of the machine. It is the likeliest cause of the longer stalls, but was not switched off to prove it.
+That is as designed, and takes about 2% of the machine. It is the likeliest cause of the longer stalls, but was not switched off to prove it. [A later series](turns-and-corks.md) did, and found 3%.
 
 ## Where the time goes
 
