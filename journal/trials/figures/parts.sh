@@ -26,7 +26,7 @@ tails() {
 }
 fields() { /usr/bin/python3 "$here/../packing/links.py" "$FIELDS" auto,{land,sea}",16,12500mbit"{,\,type=f64} auto,{land,sea,noise},4,25gbit; }
 peers() {
-  timeout 100 /usr/bin/python3 "$here/peers.py" "$FIELDS" sluice,{noise,land,sea} sluice,land,buffer=0.55 sluice,sea,buffer=0.75
+  SLUICE_RUN=model timeout 100 /usr/bin/python3 "$here/peers.py" "$FIELDS" sluice,{noise,land,sea} sluice,land,buffer=0.55 sluice,sea,buffer=0.75
   for peer in valkey sst; do
     timeout 100 "$PEERS/bin/python" "$here/peers.py" "$FIELDS" $peer,land $peer,{land,sea},codec={lz4,zstd} $peer,land,codec=lz4,shuffle=2
   done

@@ -71,9 +71,7 @@ class Sluice:
         arrays = [sluice.Array(f"a{i}", "float32", (levels, RANKS * rows, columns), **bits) for i in range(len(mine))]
         self.declaration = sluice.Declaration(arrays, participants=RANKS, consumers={"g": RANKS})
         client = sluice.connect("conf/cluster.json")
-        self.end: Any = (
-            client.writer(stream, rank, run="model") if writes else client.reader(stream, "g", rank)
-        )
+        self.end: Any = client.writer(stream, participant=rank) if writes else client.reader(stream, "g", rank)
 
     def put(self, step: int, fields: list[Any]) -> Any:
         put = step, {f"a{i}": field for i, field in enumerate(fields)}, self.declaration

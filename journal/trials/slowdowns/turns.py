@@ -13,7 +13,8 @@ from pathlib import Path
 
 
 def counts() -> tuple[float, float]:
-    rows = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").open()}
+    lines = Path("/proc/stat").read_text().splitlines()
+    rows = {line.split()[0]: line.split()[1:] for line in lines}
     busy = sum(int(rows["cpu"][column]) for column in (0, 1, 2, 5, 6))
     return busy / 100, int(rows["ctxt"][0]) / 1000
 
