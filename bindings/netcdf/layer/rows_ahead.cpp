@@ -1,12 +1,13 @@
 #include "layer/rows_ahead.h"
 
 #include "geometry/box.h"
+#include "transfer/memory/fresh_pages.h"
 
 namespace sluice::netcdf {
 namespace {
 
 constexpr std::uint64_t kMostRowBytes = 128 * kMiB;
-constexpr std::uint64_t kLargeCallBytes = 1 * kMiB;    // Its own get is cheaper than a copy.
+constexpr std::uint64_t kLargeCallBytes = 16 * kMiB;   // Its own get is cheaper than a copy.
 constexpr std::uint64_t kLeastHiddenBytes = 2 * kMiB;  // Less is not worth waking a thread for.
 
 Box BoxOfRow(const ArraySpec& variable, std::uint64_t row) {
@@ -29,8 +30,12 @@ void RowsAhead::Row::Plan(std::uint64_t place, const std::vector<const ArraySpec
   pieces.clear();
   std::uint64_t bytes = 0;
   for (const ArraySpec* const each : variables) bytes += RoundUp(BytesOfRow(*each), kAlignment);
-  memory.resize(std::max(memory.size(), bytes));
-  std::byte* data = memory.data();
+  if (bytes > room) {
+    memory = transfer::MapFreshPages(bytes);
+    room = memory ? bytes : 0;
+    if (!memory) return;
+  }
+  std::byte* data = memory.get();
   for (const ArraySpec* const each : variables) {
     values[each] = {data, BytesOfRow(*each)};
     pieces.push_back({each->name, BoxOfRow(*each, place), each->dtype, data});

@@ -29,7 +29,8 @@ class RowsAhead {
     std::uint64_t number = 0;
     std::map<const ArraySpec*, ByteSpan> values;
     std::vector<Target> pieces;
-    Bytes memory;
+    std::shared_ptr<std::byte> memory;
+    std::uint64_t room = 0;
     Trust trust;
   };
 

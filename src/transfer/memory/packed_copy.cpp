@@ -7,21 +7,10 @@
 
 #include "io/threads.h"
 #include "packing/packed_fragment.h"
+#include "transfer/memory/fresh_pages.h"
 
 namespace sluice::transfer {
 namespace {
-
-// Huge pages are quicker to touch, but the last one may be nearly all waste.
-constexpr std::uint64_t kLeastHugeBytes = 16 * kMiB;
-
-// Not from the heap, which might keep it afterwards. Null if there is no such memory.
-std::shared_ptr<std::byte> MapFreshPages(std::uint64_t bytes) {
-  void* const pages = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (pages == MAP_FAILED) return nullptr;
-  if (bytes >= kLeastHugeBytes) ::madvise(pages, bytes, MADV_HUGEPAGE);
-  return {static_cast<std::byte*>(pages), [bytes](std::byte* first) { ::munmap(first, bytes); }};
-}
 
 bool UnpackRange(ByteView stored, std::uint32_t from, ByteSpan out) {
   const auto blocks = packing::PackedFragment::Open(stored);
