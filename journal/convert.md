@@ -73,7 +73,7 @@ A folder of 0.5.0 has no typed description. The converter works that out in memo
 
 ## Not done
 
-No CF checker was at hand. Instead a test compares the files' definitions with those of a conforming model's own file.
+No CF checker was at hand until [later](real-models.md#the-cf-checker). Instead a test compares the files' definitions with those of a conforming model's own file.
 Reading one header against the conventions found three faults, now fixed: fixed bounds had gained units, a scalar coordinate had gained
 a `_FillValue`, and the float64 mean of packed integers had a float32 `scale_factor`.
 

@@ -134,7 +134,7 @@ Each was compared with the program's own files: values bit for bit, and attribut
 | E3SM-IO's F case, 16 ranks | 4.5 million values, though they are only rank numbers. Also in a run during which a node was killed |
 | PIO 2.6.9, by a small program of ours | Both rearrangers over PnetCDF, and classic netCDF. That package lacks parallel netCDF-4 |
 
-FMS and XIOS were not built. Their tiles are tested only with files that imitate their attributes.
+FMS and XIOS were not built then. [A later trial](real-models.md) ran FMS and these models again, and has figures from a quiet machine.
 
 ## Speed
 

@@ -28,7 +28,7 @@ would repeat that code, and lose the types of attributes. So the dataset asks th
 ## Speed
 
 `bench/netcdf_input.py` gives ms for a step, with four nodes on a machine of 32 cores under a load of 85 to 120, so the
-figures are rough. No quiet machine was measured. The goal is 1.2 of one get of the whole step.
+figures are rough. A quiet machine was measured [later](real-models.md). The goal is 1.2 of one get of the whole step.
 
 | Step | Own get | A call for each variable | For each level, as CDO reads |
 |---|---|---|---|
