@@ -16,6 +16,7 @@ values bit for bit, types, shapes, names of axes and attributes.
 | ROMS 4.3, benchmark at 128 x 64 x 30, 4 ranks | During the first leg | Went back over records, so the stream was rewound | 20.6 million values. Only `history` differs, which has the time of day |
 | MITgcm 69t, the tutorial's gyre, 4 tiles | During the run | | Seven streams, identical. **It failed at first** |
 | The same under `stream =` | Between the legs | A next leg | 8.2 million values in six streams, identical. **It was refused at first** |
+| The same, compared through its archives | During the first leg | A next leg, in a new cluster | The same values |
 | E3SM-IO's F case, 8 ranks, PnetCDF | As the second file began | | 4.7 million values, identical, though they are only rank numbers |
 | FMS's `diag_manager`, 4 tiles with edges, under a small program of ours | During the run | | 65 records and a static file, identical. **A static field among the records is refused** |
 
