@@ -25,7 +25,7 @@ None of these has a test yet.
 
 ## From 30,000 new seeds
 
-These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last two rows are from later seeds.
+These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last three rows are from later seeds.
 
 | Seeds | What was seen | Outcome |
 |---|---|---|
@@ -34,7 +34,18 @@ These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`,
 | 63102775 | A consumer was retired, and came back after a rewind. A step that it opened by number had been aborted | The checker was wrong |
 | 64200678 | A subscriber left and joined again, and was not told of a step that had been aborted before | The checker was wrong |
 | 64200518 | An operator could not go on with one node | [Fixed](bugs/lone_survivor_cannot_remove_nodes.md) |
+| 64302645 | Steps waited for a rank that had been retired | [Fixed](bugs/first_step_ends_retirement.md) |
 
 The checker knew only the operator's aborts. But the leader aborts an overdue step that no group has to have, and tells the groups that it has then. The checker now
 notes when an unfinished step leaves the ledger so. It excuses only an open of that step by number, and a group that joined afterwards. That the step was free to go is
 checked as before.
+
+## From 6,000 new seeds of the search for needless waits
+
+Of seeds 20000 to 25999, three failed. In 20802 a reader kept two steps open behind a full ledger, and the put's refusal did not advise `open_steps`. It now does.
+The other two are not traced, and have no test:
+
+| Seed | What was seen |
+|---|---|
+| 24118 | A step that needed at most 24.9 MB waited, though 25.2 were free |
+| 25605 | A new stream's first step, of 14 MiB, waited beside an abandoned step of 51 MiB, though 35 MiB were free |

@@ -22,3 +22,7 @@ That was not built: a rank may release a step that it never opened, and that rel
 **Without that option.** `--ledger-memory` has been [deleted](../deleting-ledger-memory.md), which was expected to end this. It does not: on nodes of 64 MiB,
 tiny steps go on until they have all that may be lent, and the group is refused as before. The test now does that. Bits that are made at a step's first
 release were weighed again. One rank that ran through the backlog would then fill the ledger, and leave the others no room for their pins.
+
+**Smaller sets.** These were counted from `RanksCost`, and not built. A set is encoded with a byte for each rank, and snapshots count five times, so 8,192 ranks cost a step
+43 KB. A waiting step keeps 1.5 KB for them. With a bit for each they would cost 7 KB, which only moves the limit. Ranges cost little only while the ranks keep pace, and a
+release may not be refused. What would end it is one position for each rank in the group's record, and exceptions in the steps. That changes every rule that reads a step's releases.

@@ -1,5 +1,6 @@
 #include "sim/checker.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -630,6 +631,12 @@ void Checker::LogState() const {
     spdlog::info("= {} is {}, reserved {}, spill order {}; stored/spilled/evicted:{}",
                  staged.Name(), StateName(staged.state()), staged.room.reservation.value_or(0),
                  staged.flash.order, shares);
+    for (std::size_t place = 0; place < staged.holders.groups.size(); ++place) {
+      const core::RankSet& released = staged.holders.groups[place].released;
+      if (released.full()) continue;
+      spdlog::info("=   held by {}, ranks {}", staged.GroupName(place),
+                   fmt::join(released.FirstAbsent(), ", "));
+    }
   }
 }
 

@@ -29,6 +29,11 @@ std::uint32_t OnlySizeOf(const Stream& stream, const std::string& group) {
   return noted != stream.news.groups.end() ? noted->second.size : GroupSizes::kNone;
 }
 
+// One that is known only because a rank took its news may have any number of others.
+bool HasSize(const Group& group) {
+  return group.size != GroupSizes::kNone || group.latest_ranks != 0 || group.declared_at != 0;
+}
+
 Status FailAsReplaced(const std::string& name, const std::string& group, std::uint32_t present,
                       std::uint32_t stated) {
   return Fail(Code::kConflict,
@@ -68,8 +73,9 @@ std::uint32_t PresentRanks(const State& state, const Stream& stream, const std::
 void NoteLatestRanks(Stream& stream, const std::string& group, std::uint32_t ranks) {
   const auto noted = stream.news.groups.find(group);
   const bool is_noted = noted != stream.news.groups.end();
-  if (is_noted ? noted->second.LatestRanks() != ranks
-               : stream.subscriptions.sizes.MayHaveHadOther(group, ranks)) {
+  if (is_noted && HasSize(noted->second)
+          ? noted->second.LatestRanks() != ranks
+          : stream.subscriptions.sizes.MayHaveHadOther(group, ranks)) {
     std::set<Retiree>& retired = stream.readers.retired;
     retired.erase(retired.lower_bound({group, 0}), retired.upper_bound({group, kMaxRanks}));
   }

@@ -110,6 +110,30 @@ TEST_P(GoneTest, WithoutMostVotersItServesSoonAndKeepsWhatIsWhole) {
   }
 }
 
+TEST_P(GoneTest, ARetirementOutlastsTheFirstStepThatNamesItsGroup) {
+  groups_ = {{"g", 2}};
+  Start(7);
+  values_ = 500;
+  const Nodes gone = SomeVoters(3);
+  PowerOff(gone);
+  Must(GoOnWithout(gone));
+  user().Administer("s", wire::Rewind{0});
+  const auto pass_news = [&](const User::ReaderPtr& reader) {
+    Result<User::StepPtr> open = Hear(reader, 2s);
+    while (!open && client::IsNews(open.error())) open = Hear(reader, 2s);
+    return open;
+  };
+  ASSERT_TRUE(FailsWith(pass_news(User::OpenReader("s")), Code::kNotYet));
+  user().Administer("s", wire::Retire{{"g", 0}});
+
+  writer_ = user().OpenWriter("s");
+  Must(Put(0));
+  const User::ReaderPtr other = User::OpenReader("s");
+  other->consumer.rank = 1;
+  user().Release(Must(pass_news(other)));
+  EXPECT_THAT(user().GetStatus().buffers, testing::IsEmpty());
+}
+
 TEST_P(GoneTest, OneSurvivorGoesOnOnceNodesAreAdded) {
   StartWithSmallSteps(3);
   const Nodes gone = SomeVoters(2);
