@@ -138,7 +138,11 @@ class Recover {
       return wire::ListNodesOf(connection_.cluster_file(), before);
     }
     const auto list_the_rest = [&] {
-      return client.GetStatus(connection_.Rest()).and_then([&](const ClusterStatus& after) {
+      return client.GetStatus(connection_.Rest()).and_then([&](ClusterStatus after) {
+        // The status has them until their removal is on disk, and new clients would wait for them.
+        std::erase_if(after.nodes, [&](const NodeStatus& node) {
+          return !node.up && std::ranges::count(gone_, node.id) > 0;
+        });
         return wire::ListNodesOf(connection_.cluster_file(), after).map([&] {
           Announce(before, after);
           if (!before.nodes.empty()) fmt::print("{}", Cost(before));

@@ -1,5 +1,6 @@
 """`sluice recover` names what is lost with nodes that never return, and goes on without them."""
 
+import json
 import re
 
 from lab import MIB, Lab, Nodes, expect, noise
@@ -30,6 +31,8 @@ def test_most_voters_are_gone_for_good(lab: Lab) -> None:
     assert "kept, but in doubt" in advice
     assert cluster.sluice("recover", "--gone", named).code != 0
     cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, gone))).must()
+    listed = {node["id"] for node in json.loads(cluster.file.read_text())["nodes"]}
+    assert listed == set(range(7)) - set(gone)
 
     assert cluster.status()["steps_in_doubt"] == 8
     expect(all("in doubt" in cluster.get(step).err for step in (0, 7, 7)), "a step came untold")
