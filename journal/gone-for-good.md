@@ -62,7 +62,18 @@ Clusters of 7 to 9 unoptimised nodes ran on a busy machine, in network namespace
 
 From consent to the first put took 3.6 s where the hosts refused connections, and 6.4 to 10.1 s in five runs where they were silent. So the goal of 10 s is
 missed at worst. Of the slowest run that was traced, 3.6 s went on finding a node that answers. Each of three surveys then waits 1 s for the silent, and the salvage
-3 s for late nodes. Not calling the named nodes would save the first part. The last is a safeguard, and stays.
+3 s for late nodes. The last is a safeguard, and stays.
+
+`bench/faults.py --lose voters` then timed it under a model at full speed, from consent until a new process had declared and put. Nodes were optimised, and the machine busy. The slow runs had two causes.
+
+| Change | Runs | Consent to a put |
+|---|--:|--:|
+| None | 2 | 6.9 and 11.6 s |
+| The command connects in a hurry, and a hurried client calls up to 16 nodes once its first has been silent for 50 ms. `sluice status` gains from that too | 30 | 6.7 to 12.3 s; the command itself, timed in 24 of them, 6.4 to 7.1 s |
+| And it takes the named nodes out of the cluster file | 12 | 6.5 to 7.2 s |
+
+The second was a wrong guess in the command. It listed the nodes of the status, which keeps a removed node until its removal is on disk. So the file often still had the silent hosts, and each new
+client might wait 1 s for one and 2 s for the next, for as long as the file stayed. What is left is about 6 s of deliberate waits: three surveys and the salvage's.
 
 The case that the simulator avoids is wider than it seemed. With five nodes on the host that is left, and one on each new host, even an empty cluster keeps
 nodes as domains, since hosts would halve its room. Nothing is lost and the status says that a host is not covered, but its advice to restart a node does

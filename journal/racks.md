@@ -84,8 +84,28 @@ Large puts and repair cost nothing. But a put of 256 KiB is 4+2 where it was 4+1
 messages then cost `lockstep` 16%. The slowest steps are 7 to 19% slower either way. The 16 KiB puts did not fill the link, and three copies for two would show if they did.
 So two hosts of 24 still cost steps with default settings. Measure again once small puts share their stripes, which removes the first cause.
 
-**A second try settled nothing.** [A script](trials/two-parities.sh) times puts from one rank to a client and from eight, but has had no quiet machine. Under a load of 106 to 286
-on 32 cores, two runs of 8+1 differed by up to 76% in their medians, so no figure from it counts. What follows is arithmetic. A batch is striped as one put, so from 1 MiB
+**A second try settled nothing.** Under a load of 106 to 286 on 32 cores, two runs of 8+1 differed by up to 76%.
+
+**The third had a quiet machine, and batches and bundles.** [The trial](trials/two-parities.py) runs both clusters on the same 24 emulated hosts, by turns, with all ranks on one more host.
+At 5 Gbit/s that host's link is the limit, and at 100 the cores are. These are median stalls in ms, of three runs. The last way is [a cut](alternatives/equal-bytes-cut.patch) with twice the data
+fragments, down to 8 KiB each, so that it sends no more bytes than 8+1.
+
+| Traffic | A rank's step | 5 Gbit/s: 8+1 | 16+2 | Equal bytes | 100 Gbit/s: 8+1 | 16+2 | Equal bytes |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 300 started puts | 48 KB | 10.4 | 11.1 (+7%) | 10.6 | 10.6 | 11.5 (+9%) | 10.5 |
+| A draft of 300 variables | 48 KB | 7.75 | 9.15 (+18%) | 8.14 | 7.83 | 7.88 (+1%) | 7.72 |
+| `tiny` | 4 KiB | 9.69 | 10.1 (+4%) | 10.2 | 8.45 | 9.07 (+7%) | 9.25 |
+| `mesh` | 160 KB to 1.4 MB, uneven | 248 | 315 (**+27%**) | 355 | 69.0 | 70.7 (+2%) | 71.7 |
+| `mesh-hosts`, 256 ranks | 256 KiB | 146 | 180 (**+23%**) | 242 | 24.2 | 27.4 (**+13%**) | 28.8 |
+| `lockstep` | 520 KB | 48.2 | 49.2 (+2%) | 55.3 | 11.1 | 12.2 (+10%) | 12.3 |
+| `ocean` | 3 to 4 MB | 639 | 619 (-3%) | 615 | 116 | 123 (+5%) | 117 |
+| `tidewater`, 64 ranks | 3.8 MB | | | | 53.6 | 52.6 (-2%) | 56.0 |
+| `bulk`, 8 ranks | 32 MiB | | | | 54.6 | 62.4 (+14%) | 60.6 |
+
+Large puts are cut alike in the last two ways, so their difference shows the noise: up to 7% in these medians, and 23% in single runs. The capped `mesh-hosts` is far outside it, with 146 to 148 against 179 to 181.
+**So 8+1 stays the default, by the rule.** Nothing changes for existing clusters.
+
+**The limit.** On a full link the stall is the bytes sent. `mesh-hosts` puts 67 MB, which take at least 134 ms as 4+1 and 161 ms as 4+2, so 20% of the 23% is arithmetic. A batch is striped as one put, so from 1 MiB
 it takes the same bytes either way. A lone put does not gain:
 
 | A put or batch of | 8+1 sends | 16+2 sends | More bytes |
@@ -96,7 +116,14 @@ it takes the same bytes either way. A lone put does not gain:
 | 512 KiB | 8+1 | 8+2 | 11% |
 
 No other cut avoids that. A code that outlasts two hosts in the bytes of k+1 needs 2k+2 fragments, and so twice the messages, which is what cost `lockstep` 16%.
-So the default can change only once small puts of different processes share stripes too.
+The equal cut shows the same: where the cores are the limit, it costs `mesh-hosts` 19% and `lockstep` 11%. So either the bytes or the messages are over 5%.
+
+| Other design | Why not. None was built |
+|---|---|
+| Stripes that several processes of a host share | The one way to save both. Combined puts were built for one parity, and lost on busy cores |
+| Two parities only for puts of 1 MiB or more | One small put, such as a step's time, would leave the whole step exposed, and `status` could promise nothing |
+| Nodes add the second parity after the acknowledgement | It would save a backlog at no cost to the model's link, but not the newest puts. 4+2 still takes 20% more memory, and each stripe is read once more |
+| Small puts mirrored to two nodes, of which one forwards | A third hop in each small put, where the extra copy costs 4 to 7% |
 
 ## Voters
 
