@@ -61,3 +61,13 @@ Unfinished steps keep their launcher's name as a given one, and unnamed ones bel
 ## Size
 
 `steps/{runs,repeats,suspects}`, `records/authors`, `client/run_names` and `io/launchers` had 988 lines, and have 631. With the gateway's wait and the migration, the whole change adds 613 lines to the product and removes 920.
+
+Near the release, identity as a whole had 1,980 lines, where 0.5.0 had 2,072. That counts the files above, the readers' four, and the ADIOS2 plugin's `runs`, `job` and `ranks_mpi`.
+It includes 339 that are new: `sluice run` and its variables, the collective opens of C and Fortran, and the test for an MPI library. It leaves out Python's open and the archive's claims.
+
+## Under faults
+
+A checker of recorded calls, from outside the project, ran five nodes in network namespaces for 150 s with each of three seeds. It had two live copies of a model, ranks that die or are
+replaced, subscribers that resize, and scripts of commands, all with names. In 98,950 calls, 61 faults of nodes or links and 114 of clients, it found no broken rule.
+With no names it failed in two ways. Ranks in separate processes were refused, as they should be. And its two unnamed copies, which are threads of one process, filled steps together. That is
+[one run](narrower-promises.md#in-060) by the rule, and the manual now says so. Counting a rank's opens would not tell them apart, since either copy may be the second to open each rank.
