@@ -25,7 +25,7 @@ None of these has a test yet.
 
 ## From 30,000 new seeds
 
-These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last three rows are from later seeds.
+These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last four rows are from later seeds.
 
 | Seeds | What was seen | Outcome |
 |---|---|---|
@@ -35,10 +35,14 @@ These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`,
 | 64200678 | A subscriber left and joined again, and was not told of a step that had been aborted before | The checker was wrong |
 | 64200518 | An operator could not go on with one node | [Fixed](bugs/lone_survivor_cannot_remove_nodes.md) |
 | 64302645 | Steps waited for a rank that had been retired | [Fixed](bugs/first_step_ends_retirement.md) |
+| 64501607 | A step in doubt outlived its release, and then a reboot | The checker was wrong |
 
 The checker knew only the operator's aborts. But the leader aborts an overdue step that no group has to have, and tells the groups that it has then. The checker now
 notes when an unfinished step leaves the ledger so. It excuses only an open of that step by number, and a group that joined afterwards. That the step was free to go is
 checked as before.
+
+A handle from before the voters were given up releases nothing, since its step's number may by now be another's. Its reader then hears of the doubt, and gets the step
+again. The checker expected that, but also counted the release as made. It now counts only releases of later handles.
 
 ## From 6,000 new seeds of the search for needless waits
 

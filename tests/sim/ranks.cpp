@@ -475,7 +475,7 @@ Script Consumer::Read(StepPtr open) {
     // A handle from before a salvage may be told so of a kept step that has been ended since.
     const History& history = stage().history;
     const StepName name = NameOf(step);
-    if (history.in_doubt.contains(name) && epoch() < history.in_doubt.at(name)) co_return {};
+    if (PredatesDoubt(step)) co_return {};
     HistoryOf(step).reported_lost |=
         !history.BeforeSalvage(name.stream, name.epoch) || !history.MayBeGone(name);
     co_return {};
@@ -505,7 +505,8 @@ Script Consumer::Release(ReaderPtr reader, Step step, StepPtr open) {
   }
   if (released && open) {
     released_in_ = epoch();
-    group.released.insert(rank());
+    // A handle from before the voters were given up releases nothing, and its step comes again.
+    if (!PredatesDoubt(step)) group.released.insert(rank());
   }
   if (Expect(released) && step == resume_at()) ResumeAt(step + 1);
   co_return {};
@@ -523,6 +524,11 @@ void Consumer::GoBackToStepsInDoubt(core::Epoch since) {
     if (name.stream == stream().name && since < kept_in && kept_in <= epoch())
       ResumeAt(std::min(resume_at(), name.step));
   }
+}
+
+bool Consumer::PredatesDoubt(Step step) {
+  const auto doubt = stage().history.in_doubt.find(NameOf(step));
+  return doubt != stage().history.in_doubt.end() && epoch() < doubt->second;
 }
 
 bool Consumer::MayHaveReleased(Step step) {

@@ -114,6 +114,7 @@ class Consumer final : public RankProcess {
   Script Release(ReaderPtr reader, Step step, StepPtr open);
   // To those that a salvage after that epoch has kept in doubt.
   void GoBackToStepsInDoubt(core::Epoch since);
+  [[nodiscard]] bool PredatesDoubt(Step step);
   void OnLost(const Error& error);
   // Whether this consumer, or an earlier process of it, may have done with the step, or was told
   // that it is lost.
