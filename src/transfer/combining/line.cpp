@@ -4,8 +4,8 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Line::Memory, or in any request.
-constexpr int kLineVersion = 1;
-constexpr std::size_t kSlots = 512;
+constexpr int kLineVersion = 2;
+constexpr std::size_t kSlots = 2048;
 // An owner that waits shows life this often. Nobody takes its request once it has not for so long,
 // and anybody may take its slot.
 constexpr Duration kTicketRenewal = 250ms;
@@ -32,6 +32,7 @@ struct alignas(kCacheLineBytes) Line::Slot {
   std::atomic<std::uint64_t> kind;
   std::atomic<std::uint64_t> place;
   std::atomic<std::uint64_t> weight;
+  std::atomic<std::uint32_t> lane;
   std::atomic<std::uint64_t> load;  // Names all that its carrier took with it.
   std::atomic<std::uint64_t> beat;  // Its carrier's.
   ParcelRing::SharedPlace request;
@@ -74,45 +75,51 @@ std::unique_ptr<Line::Ticket> Line::Offer(Terms terms, const std::function<Bytes
     slot.kind = terms.kind;
     slot.place = terms.place;
     slot.weight = terms.weight;
+    slot.lane = terms.lane;
     return Change(slot.state, id + kFilling, id + kWaiting) ? std::move(ticket) : nullptr;
   }
   return nullptr;
 }
 
-Line::Fares Line::Take(Terms own, std::uint64_t carriers, std::uint64_t most_weight) {
-  struct Candidate {
-    std::uint64_t distance = 0;
-    std::uint64_t weight = 0;
-    std::uint64_t id = 0;
-    Slot* slot = nullptr;
-  };
-  std::vector<Candidate> candidates;
-  std::uint64_t waiting = 0;
-  const Instant now = loop_.Now();
-  for (Slot& slot : memory_.slots) {
+Line::Choice::Choice(Line& line, Terms own)
+    : line_(line), load_(line.loop_.Random() & ~kTakenOver) {
+  const Instant now = line.loop_.Now();
+  for (Slot& slot : line.memory_.slots) {
     const std::uint64_t state = slot.state;
     if (state % kPhases != kWaiting || slot.kind != own.kind || slot.Lapsed(now)) continue;
     const std::uint64_t place = slot.place;
     const std::uint64_t weight = slot.weight;
-    if (weight > most_weight) continue;
-    candidates.push_back(
-        {std::max(place, own.place) - std::min(place, own.place), weight, state - kWaiting, &slot});
-    waiting += weight;
+    if (weight > line.replies_.size()) continue;
+    candidates_.push_back({std::max(place, own.place) - std::min(place, own.place), weight,
+                           slot.lane, state - kWaiting, &slot});
   }
-  std::ranges::stable_sort(candidates, {}, &Candidate::distance);
+  std::ranges::stable_sort(candidates_, {}, &Candidate::distance);
+}
 
-  Fares fares;
-  const std::uint64_t load = loop_.Random() & ~kTakenOver;
-  std::uint64_t room = std::min(most_weight, waiting / carriers);
-  for (const auto& [distance, weight, id, slot] : candidates) {
-    if (weight > room) break;
-    if (!Change(slot->state, id + kWaiting, id + kTaken)) continue;
-    slot->load = load;
-    room -= weight;
-    fares.push_back(std::make_unique<Fare>(*this, *slot, id, load));
-    neighbours_->Ring(slot->bell);
+std::uint64_t Line::Choice::Weight() const {
+  std::uint64_t sum = 0;
+  for (const Candidate& candidate : candidates_) sum += candidate.weight;
+  return sum;
+}
+
+std::uint64_t Line::Choice::WeightIn(std::uint32_t lane) const {
+  std::uint64_t sum = 0;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.lane == lane) sum += candidate.weight;
   }
-  return fares;
+  return sum;
+}
+
+std::uint64_t Line::Choice::Take(std::uint32_t lane, std::uint64_t room, Fares& fares) {
+  for (const auto& [distance, weight, its_lane, id, slot] : candidates_) {
+    if (its_lane != lane || weight > room) continue;
+    if (!Change(slot->state, id + kWaiting, id + kTaken)) continue;
+    slot->load = load_;
+    room -= weight;
+    fares.push_back(std::make_unique<Fare>(line_, *slot, id, load_));
+    line_.neighbours_->Ring(slot->bell);
+  }
+  return room;
 }
 
 void Line::OnRing() {

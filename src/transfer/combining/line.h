@@ -32,6 +32,7 @@ class Line {
     std::uint64_t kind = 0;    // Only those of one kind go together,
     std::uint64_t place = 0;   // and preferably those that are near each other.
     std::uint64_t weight = 0;  // What it adds to a carrier's work.
+    std::uint32_t lane = 0;    // A carrier takes those of one lane, and then of the next.
   };
   enum class News : std::uint8_t {
     kCarried,   // Told again and again while that lasts.
@@ -102,6 +103,30 @@ class Line {
     std::uint64_t load_;
   };
 
+  // The requests of one kind that waited when it was made. What is taken from it is one load.
+  class Choice {
+   public:
+    Choice(Line& line, Terms own);
+
+    [[nodiscard]] std::uint64_t Weight() const;
+    [[nodiscard]] std::uint64_t WeightIn(std::uint32_t lane) const;
+    // Takes the lane's nearest, while they fit the room. Gives the room that is left.
+    [[nodiscard]] std::uint64_t Take(std::uint32_t lane, std::uint64_t room, Fares& fares);
+
+   private:
+    struct Candidate {
+      std::uint64_t distance = 0;
+      std::uint64_t weight = 0;
+      std::uint32_t lane = 0;
+      std::uint64_t id = 0;
+      Slot* slot = nullptr;
+    };
+
+    Line& line_;
+    std::uint64_t load_;
+    std::vector<Candidate> candidates_;  // The nearest first.
+  };
+
   // It meets those who give the same name and sizes, and outlives its tickets and fares.
   Line(io::Loop& loop, std::string_view name, Sizes sizes);
 
@@ -109,9 +134,6 @@ class Line {
   [[nodiscard]] std::unique_ptr<Ticket> Offer(Terms terms,
                                               const std::function<Bytes()>& make_request,
                                               Ticket::Listener listener);
-  // Takes the waiting requests that are nearest to `own`: one part in `carriers` of their weight,
-  // and no more than `most_weight`.
-  [[nodiscard]] Fares Take(Terms own, std::uint64_t carriers, std::uint64_t most_weight);
 
  private:
   struct Memory;

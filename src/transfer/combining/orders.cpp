@@ -1,6 +1,7 @@
 #include "transfer/combining/orders.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -19,13 +20,46 @@ std::uint64_t WeightOf(const GetJob& job) {
   return std::max(job.bytes(), listing);
 }
 
-Order OrderOf(const GetJob& job) {
-  Order order{job.generation, job.puts, {}};
+Division Divide(const GetJob& job, std::uint32_t lanes) {
+  std::vector<Share> shares(lanes);
+  std::bitset<kMaxNodes> nodes;
   for (const GetJob::Part& part : job.parts) {
-    const std::uint64_t run_bytes = part.source.run_bytes;
+    const Placement& put = job.puts[part.put];
+    const Striping& striping = put.striping;
     for (std::uint64_t from = part.from, end = part.end(); from < end;) {
+      std::uint64_t to = end;
+      NodeId node = 0;
+      if (lanes > 1) {
+        const std::uint64_t preceding = part.source.OffsetOf(from) / striping.fragment_bytes;
+        const auto next = static_cast<std::int64_t>((preceding + 1) * striping.fragment_bytes);
+        to = std::min(end, part.source.PositionsBefore(next));
+        node = put.nodes[preceding / striping.data * striping.width() + preceding % striping.data];
+        nodes.set(node % kMaxNodes);
+      }
+      Share& share = shares[node % lanes];
+      share.lane = node % lanes;
+      share.bytes += to - from;
+      share.slices.push_back({&part, std::exchange(from, to), to});
+    }
+  }
+  std::erase_if(shares, [](const Share& share) { return share.slices.empty(); });
+  return {std::move(shares), nodes.count()};
+}
+
+Order OrderOf(const GetJob& job, const Share& share) {
+  constexpr std::uint32_t kUnlisted = std::numeric_limits<std::uint32_t>::max();
+  Order order{job.generation, {}, {}};
+  std::vector<std::uint32_t> numbers(job.puts.size(), kUnlisted);
+  for (const auto& [part, first, end] : share.slices) {
+    std::uint32_t& put = numbers[part->put];
+    if (put == kUnlisted) {
+      put = order.puts.size();
+      order.puts.push_back(job.puts[part->put]);
+    }
+    const std::uint64_t run_bytes = part->source.run_bytes;
+    for (std::uint64_t from = first; from < end;) {
       const std::uint64_t bytes = std::min(run_bytes - from % run_bytes, end - from);
-      order.runs.push_back({part.put, static_cast<std::uint64_t>(part.source.OffsetOf(from)),
+      order.runs.push_back({put, static_cast<std::uint64_t>(part->source.OffsetOf(from)),
                             static_cast<std::uint32_t>(bytes)});
       from += bytes;
     }
@@ -33,11 +67,10 @@ Order OrderOf(const GetJob& job) {
   return order;
 }
 
-void Deliver(ByteView bytes, const GetJob& job) {
-  for (const GetJob::Part& part : job.parts) {
-    if (part.from >= part.end()) continue;
-    geometry::Scatter(bytes.first(part.end() - part.from), part.base, part.target, part.from);
-    bytes = bytes.subspan(part.end() - part.from);
+void Deliver(ByteView bytes, const Share& share) {
+  for (const auto& [part, from, to] : share.slices) {
+    geometry::Scatter(bytes.first(to - from), part->base, part->target, from);
+    bytes = bytes.subspan(to - from);
   }
 }
 

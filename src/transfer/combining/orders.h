@@ -6,7 +6,7 @@
 
 namespace sluice::transfer {
 
-// The bytes that a get wants, in the order of its parts. A put's bytes never change, so whoever
+// The bytes that a share wants, in the order of its slices. A put's bytes never change, so whoever
 // fetches them gets the same.
 struct Order {
   struct Run {
@@ -19,12 +19,30 @@ struct Order {
   std::vector<Run> runs;
 };
 
+// What a get wants from the nodes of one lane. It points into the job.
+struct Share {
+  struct Slice {
+    const GetJob::Part* part = nullptr;
+    std::uint64_t from = 0;  // positions
+    std::uint64_t to = 0;
+  };
+  std::uint32_t lane = 0;
+  std::uint64_t bytes = 0;
+  std::vector<Slice> slices{};
+};
+struct Division {
+  std::vector<Share> shares;  // In the order of their lanes. None is empty.
+  std::size_t nodes = 0;      // Those that it asks. They are not counted if there is one lane.
+};
+
 // The job's bytes, or more if it has so many runs or fragments that those cost a carrier more.
-// These three are for a job that has been checked.
+// These are for a job that has been checked.
 [[nodiscard]] std::uint64_t WeightOf(const GetJob& job);
-[[nodiscard]] Order OrderOf(const GetJob& job);
-// Copies the order's bytes to the job's targets.
-void Deliver(ByteView bytes, const GetJob& job);
+// A node's lane is its id modulo `lanes`. A mirror counts as being on its first node.
+[[nodiscard]] Division Divide(const GetJob& job, std::uint32_t lanes);
+[[nodiscard]] Order OrderOf(const GetJob& job, const Share& share);
+// Copies the bytes of the share's order to its targets.
+void Deliver(ByteView bytes, const Share& share);
 
 // Runs that touch or overlap are fetched as one, and the nodes never hear of their pieces.
 class MergedOrders {

@@ -86,8 +86,10 @@ void Flow::SeatWaiting(Group& group) {
 }
 
 // A queue does not move while its jobs only fail and join it again.
-void Flow::NoteWaiting(const Job& job, Instant moved_at) const {
-  if (job.errand_ && !job.AmongFailures()) job.errand_->NoteMoved(moved_at);
+void Flow::NoteWaiting(Job& job, Instant moved_at) {
+  if (!job.errand_ || job.AmongFailures()) return;
+  job.errand_->NoteMoved(moved_at);
+  job.progressed_at_ = std::max(job.progressed_at_, moved_at);
 }
 
 void Flow::Schedule(Group& group) {
@@ -208,7 +210,7 @@ void Flow::Publish(Job& job, bool waiting) {
 Instant Flow::LastLifeOf(const Job& job) const {
   const Instant now = loop_.Now();
   if (job.in_flight_bytes_ == 0) return job.awake_ ? now : job.moved_at_;
-  const Duration patience = kWaitsUntilStuck * board_->UsualWait(job.seat_.value().traffic);
+  const Duration patience = job.UsualPatience();
   return std::min(now, std::max(job.moved_at_, bytes_moved_at_) + std::max(patience, kClaimLapse) -
                            kClaimLapse);
 }
@@ -314,6 +316,10 @@ void Job::GoFirst() {
   if (seat_) seat_->first = true;
 }
 
+Duration Job::UsualPatience() const {
+  return seat_ ? kWaitsUntilStuck * flow_.board_->UsualWait(seat_->traffic) : Duration();
+}
+
 double Job::HostBytesIn(Duration span) const {
   const std::chrono::duration<double> waited = flow_.loop_.Now() - seated_at_;
   if (!seat_ || waited <= 0s) return 0;
@@ -345,7 +351,7 @@ std::optional<wire::WayBack> Job::WayBackFrom(NodeId node) const {
 }
 
 void Job::NoteMoved() {
-  group_.moved_at = flow_.loop_.Now();
+  progressed_at_ = group_.moved_at = flow_.loop_.Now();
   if (errand_) errand_->NoteMoved(group_.moved_at);
 }
 

@@ -64,7 +64,7 @@ class Flow {
   void Seat(Job& job);
   void SeatWaiting(Group& group);
   // Those that it waits behind moved at that time.
-  void NoteWaiting(const Job& job, Instant moved_at) const;
+  static void NoteWaiting(Job& job, Instant moved_at);
   void Schedule(Group& group);
   void ScheduleSeated();
   void Work(Group& group);
@@ -123,6 +123,12 @@ class Job : public Transfer {
 
   // About as many as it moves in all.
   [[nodiscard]] std::uint64_t total_bytes() const { return total_bytes_; }
+
+  // As Errand::moved_at, but of this job alone. At first it is when the job began.
+  [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
+
+  // How long it may go without an answer before it counts as stuck. 0 with no seat.
+  [[nodiscard]] Duration UsualPatience() const;
 
   // It has so many left to move after all.
   void Expect(std::uint64_t bytes) { left_bytes_ = bytes; }
@@ -207,6 +213,7 @@ class Job : public Transfer {
   io::Span queueing_{"queue"};
   Instant began_at_;
   Instant moved_at_;
+  Instant progressed_at_ = began_at_;
   struct Turn {
     Instant began_at;
     Instant errand_moved_at;

@@ -73,7 +73,7 @@ class GetTransfer final : public Job {
 
   void Step() override {
     if (!plan_) {
-      if (on_turn_) job_ = on_turn_();
+      if (on_turn_) TakeTurn(on_turn_());
       if (!job_) return Sleep();
       if (Status status = CheckGet(*job_); !status) return Finish(std::move(status));
       plan_.emplace(*job_, random_);
@@ -95,6 +95,13 @@ class GetTransfer final : public Job {
     } else {
       Sleep();
     }
+  }
+
+  void TakeTurn(GetTurn turn) {
+    constexpr std::uint64_t kMultipleOfAnyCopies = 6;
+    static_assert(kMaxParityFragments == 2);
+    job_ = std::move(turn.job);
+    if (turn.first_copies) random_ -= random_ % kMultipleOfAnyCopies;
   }
 
   [[nodiscard]] bool AllRead() const {

@@ -6,9 +6,12 @@
 namespace sluice::transfer {
 
 using SharedGetJob = std::shared_ptr<const GetJob>;
-// Is asked, when a get's turn has come, which job to run in its place. After null, the get does
-// nothing more. It destroys no transfer.
-using OnTurn = std::function<SharedGetJob()>;
+struct GetTurn {
+  SharedGetJob job;           // After null, the get does nothing more.
+  bool first_copies = false;  // Of a mirror it reads the first, unless that is in trouble.
+};
+// Is asked, when a get's turn has come, which job to run in its place. It destroys no transfer.
+using OnTurn = std::function<GetTurn()>;
 
 [[nodiscard]] std::unique_ptr<Job> StartGet(Context& context, SharedGetJob job,
                                             DataPath::Done<void> done, OnTurn on_turn = {});

@@ -1,6 +1,7 @@
 // A host's readers of thin columns, which queue and so carry each other's gets. Times are the
 // simulator's, and so exact.
 #include <algorithm>
+#include <set>
 
 #include "transfer/combining/orders.h"
 #include "unit/transfer/rig.h"
@@ -15,7 +16,10 @@ class Columns {
   static constexpr std::size_t kColumnBytes = 128;
   static constexpr std::size_t kColumns = 96;
   static constexpr std::size_t kRowBytes = kColumns * kColumnBytes;
-  static constexpr std::uint64_t kBytesPerS = 2 * kMiB;  // Of each node.
+  static constexpr std::uint64_t kBytesPerS =
+      12 * kMiB;  // Of few nodes together, or else of the host.
+  static constexpr NodeId kInOneLane = 6;
+  static constexpr NodeId kInManyLanes = 64;
 
   struct Reader {
     Rig::Client client;
@@ -27,16 +31,24 @@ class Columns {
     Instant ended_at{};
   };
 
-  explicit Columns(std::uint64_t seed = 1)
-      : rig({.nodes = 6,
-             .policy = {.min_fragment_bytes = 16 * kKiB, .max_fragment_bytes = 64 * kKiB},
+  explicit Columns(std::uint64_t seed = 1, NodeId nodes = kInOneLane, std::uint32_t data = 8)
+      : rig({.nodes = nodes,
+             .policy = {.data = data,
+                        .min_fragment_bytes = 16 * kKiB,
+                        .max_fragment_bytes = 64 * kKiB},
              .seed = seed}) {
     for (std::size_t put = 0; put < kPuts; ++put) {
       puts.push_back(rig.MustPut(bytes.emplace_back(rig.RandomBytes(kRows * kRowBytes))));
     }
-    for (NodeId node = 0; node < 6; ++node) {
-      rig.world().network().SetLink(Rig::HostOf(node), {.bytes_per_s = kBytesPerS});
+    sim::Network& network = rig.world().network();
+    const bool few = nodes == kInOneLane;
+    const sim::Link switched{.bytes_per_s = kBytesPerS, .port_bytes = 4 * kMiB};
+    for (NodeId node = 0; node < nodes; ++node) {
+      network.SetLink(Rig::HostOf(node),
+                      few ? sim::Link{.bytes_per_s = kBytesPerS / nodes} : switched);
     }
+    if (!few) network.SetLink(Rig::kClientHost, switched);
+    if (!few) network.SetLink("stranger", switched);
     // So that the host's budget fits the link. The first would queue 170 ms of bytes on it.
     Bytes into(kRows * kRowBytes);
     GetJob all{kGeneration, puts};
@@ -89,7 +101,7 @@ class Columns {
 
   std::uint64_t Requests(const std::string& host) {
     std::uint64_t sum = 0;
-    for (NodeId node = 0; node < 6; ++node) {
+    for (NodeId node = 0; node < rig.map().nodes.size(); ++node) {
       sum +=
           rig.world().network().Messages(host, Rig::HostOf(node), rig.map().nodes[node].data.port);
     }
@@ -115,6 +127,20 @@ TEST(CombinedGets, NeighboursThatQueueAskFarLessOftenThanStrangers) {
   EXPECT_LT(step.Requests(Rig::kClientHost) - before, alone * 2 / 3);
 }
 
+TEST(CombinedGets, ACarrierAsksFewOfManyNodesForMuchEach) {
+  for (const std::uint32_t data : {8, 1}) {
+    SCOPED_TRACE(data);
+    Columns step(1, Columns::kInManyLanes, data);
+    step.Read(0, "stranger");
+    step.ExpectRight();
+    const std::uint64_t alone = Columns::kColumns * step.Requests("stranger");
+    const std::uint64_t before = step.Requests(Rig::kClientHost);
+    step.ReadAll();
+    step.ExpectRight();
+    EXPECT_LT(step.Requests(Rig::kClientHost) - before, alone / (data == 1 ? 5 : 10));
+  }
+}
+
 TEST(CombinedGets, BytesThatSeveralWantCrossTheLinkOnce) {
   Columns step;
   const std::uint64_t before = step.rig.BytesSentByNodes();
@@ -123,8 +149,8 @@ TEST(CombinedGets, BytesThatSeveralWantCrossTheLinkOnce) {
   EXPECT_LT(step.rig.BytesSentByNodes() - before, 40 * step.readers[0].got.size());
 }
 
-TEST(CombinedGets, ALostPutFailsOnlyThoseWhoWantIt) {
-  Columns step;
+void ExpectALostPutToFailOnlyThoseWhoWantIt(NodeId nodes) {
+  Columns step(1, nodes);
   step.puts[0].put = PutId{12345};
   const auto spared = [](const Columns::Reader& reader) {
     return reader.got.size() < Columns::kPuts * Columns::kRows * Columns::kColumnBytes;
@@ -138,6 +164,19 @@ TEST(CombinedGets, ALostPutFailsOnlyThoseWhoWantIt) {
     if (spared(reader)) continue;
     EXPECT_TRUE(FailsWith(reader.outcome.value(), Code::kDataLost));
   }
+}
+
+TEST(CombinedGets, ALostPutFailsOnlyThoseWhoWantIt) {
+  ExpectALostPutToFailOnlyThoseWhoWantIt(Columns::kInOneLane);
+  ExpectALostPutToFailOnlyThoseWhoWantIt(Columns::kInManyLanes);
+}
+
+TEST(CombinedGets, ALostNodesLaneIsRebuilt) {
+  Columns step(1, Columns::kInManyLanes);
+  step.ReadAll();
+  step.rig.world().RunFor(100ms);
+  step.rig.Crash(5);
+  step.ExpectRight();
 }
 
 // The default timeout begins anew whenever a get's errand moves.
@@ -222,13 +261,47 @@ TEST(CombinedGets, ACarrierThatStopsDelaysTheOthersByUnderAQuarterSecond) {
   EXPECT_GT(stranded, 8);
 }
 
+// With lanes, a get is carried in several loads at once, and may carry some meanwhile.
+TEST(CombinedGets, CarriersOfLanesThatStopDelayTheOthersByUnderAQuarterSecond) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Columns calm(seed, Columns::kInManyLanes);
+    const Instant began = calm.rig.world().Now();
+    calm.ReadAll();
+    const Instant calm_end = calm.ExpectRight();
+
+    Columns step(seed, Columns::kInManyLanes);
+    sim::World& world = step.rig.world();
+    step.ReadAll();
+    world.RunFor(sim::Rng(seed).Between(1ms, calm_end - began - 100ms));
+    // A quarter of the readers stop, so that some of them carry.
+    std::set<const Columns::Reader*> victims;
+    for (std::size_t at = seed % 4; at < step.readers.size(); at += 4) {
+      Columns::Reader& victim = step.readers[at];
+      victims.insert(&victim);
+      if (seed % 3 == 0) victim.client.process.Kill();
+      if (seed % 3 == 1) victim.transfer.reset();
+      if (seed % 3 == 2) victim.client.process.Pause();
+    }
+    const auto is_other = [&](const Columns::Reader& reader) { return !victims.contains(&reader); };
+    EXPECT_LT(step.ExpectRight(is_other) - calm_end, 250ms);
+    if (seed % 3 != 2) continue;
+    step.ReadAll();
+    world.RunFor(100ms);
+    for (Columns::Reader& reader : step.readers) {
+      if (!is_other(reader)) reader.client.process.Resume();
+    }
+    step.ExpectRight();
+  }
+}
+
 // The simulator stops a process only between tasks. One that was stopped at any instruction makes
 // some write long after it was due. So this writes anywhere: what lay there earlier, what lies
 // elsewhere, or noise.
 TEST(CombinedGets, NoWriteToTheSharedMemoryMakesAGetWrong) {
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 18; ++seed) {
     SCOPED_TRACE(seed);
-    Columns step(seed);
+    Columns step(seed, seed <= 12 ? Columns::kInOneLane : Columns::kInManyLanes);
     sim::World& world = step.rig.world();
     sim::Rng dice(seed);
     step.ReadAll();

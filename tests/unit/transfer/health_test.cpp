@@ -115,6 +115,29 @@ TEST_F(Health, PingsOnALongPathEndWithTheCalls) {
   EXPECT_EQ(network.SentBytes(Rig::kClientHost), sent);
 }
 
+TEST_F(Health, AHostWhoseAnswersAreAllLateStopsPingingForThem) {
+  const Placement placement = rig.MustPut(contents);
+  sim::Network& network = rig.world().network();
+  const auto messages_for_a_get = [&] {
+    const auto count = [&] {
+      std::uint64_t sum = 0;
+      for (NodeId node = 0; node < rig.map().nodes.size(); ++node) {
+        sum +=
+            network.Messages(Rig::kClientHost, Rig::HostOf(node), rig.map().nodes[node].data.port);
+      }
+      return sum;
+    };
+    const std::uint64_t before = count();
+    EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
+    rig.world().RunFor(1s);
+    return count() - before;
+  };
+  const std::uint64_t when_prompt = messages_for_a_get();
+  network.SetLink(Rig::kClientHost, {.latency = 45ms});
+  EXPECT_GT(messages_for_a_get(), when_prompt);
+  EXPECT_EQ(messages_for_a_get(), when_prompt);
+}
+
 TEST_F(Health, WhatQueuesInThisHostIsNotSentAgain) {
   sim::Network& network = rig.world().network();
   rig.MustPut(contents);
