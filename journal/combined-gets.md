@@ -94,6 +94,8 @@ So where packets are not scarce, only the first step gains. The slow runs did no
 
 ## What stands in the way
 
+From 64 nodes on, loads have since been [filled by lanes](lanes.md).
+
 The goals were 1.3 times plain TCP, and 1.4 with capped packets. It is at about 1.4 and 1.6 to 1.8, and about 13% slower than before where a whole step takes 30 ms.
 
 - Plain TCP needs 15,000 packets, and this 66,000. Each rank still opens, locates and releases for itself, and is sent some 400 placements. The nodes' control threads now

@@ -92,9 +92,25 @@ The stall has not been timed on a quiet machine with rule 6. Where so many hosts
 - Nodes built with ThreadSanitizer ran a small `bench/never_quiet.py --beyond-host` on 30 Mbit/s for one round of its troubles, before rule 6. Readers were stopped and killed, the model was rewound and a node was wiped.
   There was no report, no hang and no wrong value.
 
+## With a host lost
+
+`bench/catch_up.py` ran once for each column on a quiet machine. Stalls are over the calm one, and the readers' time is over what the links allow.
+
+| | Queues at the cards, 2 reader hosts | Uplink, 12 |
+|---|--:|--:|
+| Stall while readers catch up; with no pause | 1.11; 1.08 | 1.12; 1.07 |
+| With a host lost | 1.40 | 2.05 |
+| The readers' time; with no pause | 1.02; 1.22 | 1.01; 1.08 |
+| Protected again with idle ranks; under unending load | 1.87 s; 4.73 s, or 2.5 times | Not run |
+
+The uplink allows the put about 1.04 calm stalls, for its narrower stripes. Three puts in a row took 419, 251 and 250 ms there, where a calm one took 204. So it is the first one after the verdict that is slow.
+Its median rank spent 269 ms storing, against 102, but only 20 on admission and 5 on the commit. Why it stores slowly is not known.
+
+My guess was that repair's reads, which stay in the rack and meet no queue, make the pace grow. [Ignoring their reports](alternatives/flow/surveys-and-repair.patch) gave 538, 236 and 230 ms, and was not kept.
+
 ## What is left
 
-- With a host lost the stall is 1.5 to 2.5, against a goal of 1.5. The cause was not traced. Rebuilds come in bursts, and the first design, which started lower, did better.
+- With a host lost the stall is 1.5 to 2.5, against a goal of 1.5. Rebuilds come in bursts, and the first design, which started lower, did better.
 - A read of 0.15 s that fills a shared uplink is 4% slower.
 - A queue that moves from node to node within tens of milliseconds outruns the pace, whose survey then overrates the link. In the simulator, twelve readers' gets of 3 MiB do that.
   A small put beside them takes 13.5 ms with no pace. With one it takes 7.7 ms if they are on two hosts, and 11 to 12.5 at every setting tried if they are on twelve. I had hoped for 5.

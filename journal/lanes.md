@@ -1,0 +1,71 @@
+# A carrier takes a few nodes, and not a few gets
+
+**Problem.** [At full size](where-the-time-goes.md) a host's get of 28 MB took 18,000 packets where 500 would do, although [its ranks combine their gets](combined-gets.md).
+
+**Choice.** From 64 nodes on, a waiting get leaves an order for each *lane* of eight nodes, and a load is filled lane by lane. It has as many bytes as before, so a carrier that stops wastes no more.
+
+## Where the packets came from
+
+The slow host here has 120 producers and 24 readers of `mesh-hosts`, with runs of 2,048 cells and 30 MiB a step. `bench/hosts.sh` ran it with `HOSTS=1 NODES=128 MEMORY=64MiB MBIT=1250 MTU=60000 PACKETS_PER_S=2500`, and no cap on the nodes' links.
+A packet socket on the host's switch port sorted what passed during each get.
+
+| The median get | Before | After (the fourth row below) |
+|---|--:|--:|
+| Requests, and the handshakes' messages | 2,520 | 720 |
+| Replies | 2,030 | 760 |
+| Bare acknowledgements on data connections | 2,940 | 850 |
+| SYNs, both ways | 590 | 400 |
+| Pings on data connections, and their answers | 860 | Under 120 |
+| Control | 1,600 | 590 |
+| All | 9,700 | 3,400 |
+
+Hardly anything had been combined. The code shows two reasons.
+
+1. A get counted as thin under 32 KiB a put. This one takes just about that, but in four pieces on four nodes. Now under 32 KiB a node counts too.
+2. A load has what the host moves in 70 ms, which is less than one get there. And any load of whole gets asks nearly every node, so it cannot be both short and cheap.
+
+Bare acknowledgements follow the requests and replies, and control packets follow the time, so neither has a rule of its own.
+
+## What each change gains
+
+One run each, of six steps. The busy machine had a load of 50 to 120, so only its counts compare well.
+
+| The slow host | Machine | Packets a get | Get, ms |
+|---|---|--:|--:|
+| Before | Busy | 9,700 | 2,409 |
+| Lanes, and thin by nodes | Busy | 5,100 | 1,880 |
+| And later pings, and no more lanes in a load than the budget has requests for (not kept) | Busy | 4,900 | 1,474 |
+| Lanes, later pings, a longer standstill, and a first form of expecting company | Busy | 3,400 | 846 |
+| As kept, but expecting no company | Quiet | 4,000 | 938 |
+| As kept, but with pings after 40 ms | Quiet | 3,300 | 769 |
+
+The old behaviour did not finish that machine's run in the 45 s that it was given, and the build as kept did not run there.
+
+- **Later pings.** A link was pinged after 40 ms of silence, which on a slow host is most requests. It now waits as long as another node lately took. The patience is three times that, so the answer still has its time. That spares 230 to 860 packets, and its gain in time is not shown.
+- **A longer standstill.** A carrier returned its load after 250 ms without an answer, and 20 riders then each asked eight nodes. One lost packet did that, in most steps. Three of the host's usual waits are now added, and the next trace had no return. It was not run alone.
+- **Expecting company.** The first two or three gets of a step find nobody waiting, and each asked 90 nodes. A process whose gets were lately combined now fetches two lanes, then four, then the rest, and others join meanwhile. Such a get takes up to three more round trips if nobody comes.
+  My guess that the budget would show when to hold back was wrong: large replies let it grow to 3 to 8 MiB.
+
+## Faster hosts
+
+`bench/hosts.sh` on a quiet machine of 32 cores, with one build and switches. Each figure is one run's median. Every run verified.
+
+| Hosts, nodes | Lanes | Get before, ms | With lanes | Bare | Thousands of packets a step, with the puts' |
+|---|--:|---|---|--:|---|
+| 2, 64, with 45,000 packets a second | 8 | 380, 370, 378 | 308, 300 | 218 | 148; 96 to 100 |
+| 2, 32 | 4 | 288, 284 | 303, 283 | 216 | 87; 75 |
+| 8, 32 | 4 | 151, 166 | 167 | 54 | 96; 78 |
+| 1, 16, at 25 Gbit/s with 64 readers | 2 | 45, 45 | 53, 52 | | 16.5; 16.2 |
+
+In the first row a host's get fell from 21,000 packets to 9,000, and the worst get from 401 to 455 ms to 323 to 331. It is 1.39 times the bare get of [an earlier series](cost-of-0.6.0.md), where the goal is 1.4. Its stall was 452 and 453 ms, against 442 to 449.
+
+Where cores are the limit, few lanes cost more in orders and wake-ups than they save. So a cluster of under 64 nodes has one lane, as before. **A fast host with 64 nodes or more was not timed on a quiet machine, and may lose likewise.**
+
+[To discard a survey of the pace that lasts over twice its time](alternatives/flow/surveys-and-repair.patch) gave the first row 357 ms before and 292 with lanes, in one run each. A put beside readers behind an uplink then took 246 ms against 234. That is too little evidence for either, so it was not kept.
+
+## What stands in the way
+
+- **The slow host.** Its link allows 201 ms, in about 530 packets each way. It takes four times that. Replies are now a fifth of the packets, and new connections with their handshakes about a third: a rank carries its own lane first, but presumably often finds it taken.
+- **The capped stall** is 1.8 times the bare one. A host's 512 puts send 6,200 packets of fragments, and 6,900 small ones that the cap charges as much: 2,700 acknowledge the nodes' replies, and 4,200 are control. Only [combined puts](combined-puts.md) would spare those.
+- **Eight hosts** share 32 cores with the nodes, and a fifth fewer packets did not move their get. Each rank still plans for itself.
+- With `MBIT=1000 PACKETS_PER_S=9000`, 640 ranks a host still [did not finish](jammed-hosts.md) four steps in 100 s, on the busy machine.
