@@ -59,6 +59,16 @@ Racks were covered again by the end of each run in which the rack returned, and 
 | Two hosts, for 15 s | 24 | 16+2 | 0.27 s | 0.65 s | 0 |
 | The same, with default settings | 24 | 8+1 | 0.20 s | 0.52 s | **3 of 16** |
 
+Just before 0.6.0 these were run again, once each and four at a time, on a machine that others used too.
+
+| Fault | Hosts | Stripes | Worst stall | Status | Steps lost |
+|---|--:|---|--:|--:|--:|
+| The leader's rack, for 15 s; for good | 12 | 3+1 | 0.29; 0.44 s | 0.53; 0.51 s | 0 |
+| Two hosts, for 15 s | 24 | 16+2 | 0.31 s | 0.53 s | 0 |
+| The same, with default settings | 24 | 8+1 | 0.26 s | 0.50 s | **2 of 16** |
+
+With three of five voters silent, `status` takes 5.1 to 5.9 s, since it asks three nodes before it says that there is no quorum.
+
 ## The calm cost
 
 Median stalls in ms, of three runs on a quiet machine with 32 cores. `ocean`, `lockstep` and `tiny` are the workloads of `sluice bench`, over loopback.
@@ -69,6 +79,9 @@ Median stalls in ms, of three runs on a quiet machine with 32 cores. `ocean`, `l
 | `--survive rack` | 95.7 | 89.6 | 8.02 | 4.60 |
 
 `ocean` was slower in all three pairs, by 0.6, 3.9 and 5.0%, and its runs differ by 9% among themselves. The run with racks always came second.
+
+A later series on capped links had no quiet machine, and cannot settle 3%. By medians, racks took 1.00 and 1.04 of the time for puts of 2 MiB (three pairs; one and eight ranks to a client). For 256 KiB they took 1.14 and 1.12
+in those pairs, and 1.10 and 1.03 in five more, where runs of one setting differed by a fifth and more.
 
 ## 16+2 is not the default
 
@@ -105,6 +118,10 @@ fragments, down to 8 KiB each, so that it sends no more bytes than 8+1.
 Large puts are cut alike in the last two ways, so their difference shows the noise: up to 7% in these medians, and 23% in single runs. The capped `mesh-hosts` is far outside it, with 146 to 148 against 179 to 181.
 **So 8+1 stays the default, by the rule.** Nothing changes for existing clusters.
 
+The equal cut's 242 ms was a surprise. On a busy machine it lost 1,711 packets in the link's queue of 4 MiB, where the other ways lost 250. With 96 MiB none was lost, and two runs took 191 and 160 ms, against
+175 and 172 for 8+1 and 221 and 184 for 16+2. So it may well mend a full link, if its many small fragments were paced. Capped `tidewater` and `bulk` ran out of time on the quiet machine. With either stripe, hosts were
+covered again 6.0 to 6.1 s after one was lost, of which 5 s go on declaring it dead (one busy run each).
+
 **The limit.** On a full link the stall is the bytes sent. `mesh-hosts` puts 67 MB, which take at least 134 ms as 4+1 and 161 ms as 4+2, so 20% of the 23% is arithmetic. A batch is striped as one put, so from 1 MiB
 it takes the same bytes either way. A lone put does not gain:
 
@@ -120,7 +137,7 @@ The equal cut shows the same: where the cores are the limit, it costs `mesh-host
 
 | Other design | Why not. None was built |
 |---|---|
-| Stripes that several processes of a host share | The one way to save both. Combined puts were built for one parity, and lost on busy cores |
+| Stripes that several processes of a host share | The one way to save both. [It was built](combined-puts.md), and adds a tenth to a fifth where cores are the limit |
 | Two parities only for puts of 1 MiB or more | One small put, such as a step's time, would leave the whole step exposed, and `status` could promise nothing |
 | Nodes add the second parity after the acknowledgement | It would save a backlog at no cost to the model's link, but not the newest puts. 4+2 still takes 20% more memory, and each stripe is read once more |
 | Small puts mirrored to two nodes, of which one forwards | A third hop in each small put, where the extra copy costs 4 to 7% |
