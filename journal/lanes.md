@@ -60,6 +60,7 @@ The old behaviour did not finish that machine's run in the 45 s that it was give
 In the first row a host's get fell from 21,000 packets to 9,000, and the worst get from 401 to 455 ms to 323 to 331. It is 1.39 times the bare get of [an earlier series](cost-of-0.6.0.md), where the goal is 1.4. Its stall was 452 and 453 ms, against 442 to 449.
 
 Where cores are the limit, few lanes cost more in orders and wake-ups than they save. So a cluster of under 64 nodes has one lane, as before. **A fast host with 64 nodes or more was not timed on a quiet machine, and may lose likewise.**
+On the busy one, 32 readers on 25 Gbit/s took 91, 43 and 76 ms with lanes, and 169, 47 and 49 without. The stalls swung alike, so that settles nothing. A step had 10,300 packets against 14,400.
 
 [To discard a survey of the pace that lasts over twice its time](alternatives/flow/surveys-and-repair.patch) gave the first row 357 ms before and 292 with lanes, in one run each. A put beside readers behind an uplink then took 246 ms against 234. That is too little evidence for either, so it was not kept.
 
@@ -69,3 +70,4 @@ Where cores are the limit, few lanes cost more in orders and wake-ups than they 
 - **The capped stall** is 1.8 times the bare one. A host's 512 puts send 6,200 packets of fragments, and 6,900 small ones that the cap charges as much: 2,700 acknowledge the nodes' replies, and 4,200 are control. Only [combined puts](combined-puts.md) would spare those.
 - **Eight hosts** share 32 cores with the nodes, and a fifth fewer packets did not move their get. Each rank still plans for itself.
 - With `MBIT=1000 PACKETS_PER_S=9000`, 640 ranks a host still [did not finish](jammed-hosts.md) four steps in 100 s, on the busy machine.
+- 4,096 producers and 512 readers on 32 hosts and 64 nodes, with steps of 64 MiB, did not finish four steps in 110 s. They ran at idle priority on the busy machine, whose load reached 2,400, so that shows no hang and rules none out.
