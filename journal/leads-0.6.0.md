@@ -25,7 +25,7 @@ None of these has a test yet.
 
 ## From 30,000 new seeds
 
-These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last four rows are from later seeds.
+These ran at 1df479b5: 14,000 from 63000000, 8,000 from 63100000 with `--racks`, and 8,000 from 63200000 with `--racks --lost-voters`. Seven failed. The checker raised no wrong byte, and no loss that the faults do not explain. The last four rows are all that failed of 19,200 more seeds, from 64100000 on, which ran as the fixes were made: 5,500 plain, 3,500 with `--racks`, 9,400 with `--racks --lost-voters`, and 400 each with `--small-steps` and `--cards 3`.
 
 | Seeds | What was seen | Outcome |
 |---|---|---|
