@@ -95,6 +95,11 @@ def _altered(kind: str, fields: Event) -> Callable[[Model], list[tuple[Event, Ev
     return lambda model: [(_last(model, kind), fields)]
 
 
+def _unexcused(kind: str, fields: Event) -> Callable[[Model], list[tuple[Event, Event]]]:
+    """After a disaster, that would break no promise."""
+    return lambda model: [(next(e for e in model.of(kind) if not model.is_doomed(e)), fields)]
+
+
 READERS = lineage.readers_end_with_the_last_legs
 ARCHIVES = lineage.archives_have_the_last_legs
 LEGS = lineage.legs_fail_only_when_killed
@@ -106,12 +111,12 @@ OF_MODELS: dict[str, tuple[Check, Callable[[Model], list[tuple[Event, Event]]]]]
     "a rewind in silence": (READERS, _silent_rewind),
     "a saved step that never comes": (READERS, _missed_step),
     "a released step that comes again": (READERS, _delivered_twice),
-    "a reported loss": (READERS, _altered("told", {"code": "DataLostError"})),
+    "a reported loss": (READERS, _unexcused("told", {"code": "DataLostError"})),
     "an early end": (READERS, _altered("told", {"ns": 0})),
     "a row with other bytes": (ARCHIVES, _altered("row", {"cells": [[0]]})),
     "a row of a discarded leg": (ARCHIVES, _stale_row),
     "a short archive": (ARCHIVES, _altered("archive", {"steps": 1})),
-    "a file that forgets saved records": (LEGS, _altered("opened", {"records": -1})),
+    "a file that forgets saved records": (LEGS, _unexcused("opened", {"records": -1})),
     "a launch that fails by itself": (LEGS, _altered("ended", {"exit_codes": [1], "ns": 0})),
 }
 OF_CALLS: dict[str, tuple[Check, Change]] = {

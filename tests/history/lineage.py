@@ -84,12 +84,14 @@ class Model:
         return None
 
     def is_doomed(self, error: Event) -> bool:
-        """Whether there has been a disaster, and no launch has since begun and succeeded."""
-        successes = (
-            e for e in self.of("ended") if e["ns"] < error["ns"] and not any(e["exit_codes"])
-        )
-        since = max((self.legs[each["leg"]]["ns"] for each in successes), default=0)
-        since = 0 if "rank" in error else since  # A reader may lag.
+        """Whether there has been a disaster that the program has not yet left behind."""
+        earlier = [each for each in self.of("got", "ended") if each["ns"] < error["ns"]]
+        if "rank" in error:  # A reader has once it gets a step of a later leg.
+            gets = [each for each in earlier if each.get("rank") == error["rank"]]
+            legs = [self.author(each, each["rank"], each["cells"]) for each in gets[-1:]]
+        else:  # A model has once a later leg succeeds.
+            legs = [each["leg"] for each in earlier if not any(each.get("exit_codes", [1]))]
+        since = max((self.legs[leg]["ns"] for leg in legs if leg is not None), default=0)
         return any(began < error["ns"] and since < ended for began, ended in self._disasters)
 
     def last_step_kept(self) -> int:
