@@ -249,6 +249,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
 | [A soak after the rules for room](soak-after-the-rules-for-room.md) | Twelve failures in 30,000 seeds |
 | [The final checks of 0.5.0](final-checks-0.5.0.md) | A record of calls, the simulator, and thousands of ranks under faults |
+| [The final checks of 0.6.0](final-checks-0.6.0.md) | The promises, and a record of calls with batches, carriers, racks and netCDF |
 | [Three seeds that stalled](three-stalled-seeds.md) | A known bug, a mistake of the simulator, and a drain that waited for releases |
 | [Loosened tests](loosened-tests.md) | Each test that had been loosened, and each failure that was seen once, with its outcome |
 | [Tests that fail now and then](tests-that-fail-now-and-then.md) | Half of the rare failures were bugs. The others waited for a weaker state than they relied on |
