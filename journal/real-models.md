@@ -61,6 +61,26 @@ write of a record delivered that record with old bytes, even if the program then
 same file is now refused. Blocking signals instead would have made a model that waits for room deaf to `SIGTERM`. PnetCDF's route is unchanged,
 since its close is collective.
 
+## What a second reader found
+
+Each of these was a wrong answer, and has a test that failed before.
+
+| Fault | Now |
+|---|---|
+| Members that ran in their own folders, and wrote to `../scratch_0001` and `../scratch_0002`, shared a stream. The launch failed, but a delivered step had tiles of both | A numbered folder outside the working folder is joined inside that, which members do not share |
+| The digest left out the time's units, so the same numbers from a later date were passed over | The times must be the same moment too |
+| A job ended with its last step unarchived. The next, in a new cluster, passed over its own copy and exited with 0 | It is refused, and the printed rewind lets it put that step. A reduced or empty archive cannot tell, so there the step stays missing, like the others that the job lost |
+| A float32 time in days was rounded down, so its repeat in hours counted as later, and was a second step | Times that differ by no more than their rounding are the same |
+| A later leg's stub gave a field of times from the archive, in the first leg's units, under its own | Such a read fails. Times and bounds of up to 64 bytes come from the notes, and were right |
+
+A stub cannot give the record that was passed over, which is a known issue.
+
+These held: a repeat with `--keep-files`, after a crash between tiles, after a rewind and with a dead node; monthly means across a change of units; converted
+means, sums and extremes of packed arrays with negative scales, offsets, `_Unsigned` and marks; and reading ahead of five calls of 4 MiB through an exit, a fork, a
+rewind and six opens, whose memory came back.
+
+The benchmark's new own put is the fair one: both sides now read eight fields, as a model would. The 1.31 and 1.22 set eight against one. But 1.19 is within the rounds' noise of the goal.
+
 ## The CF checker
 
 IOOS's compliance-checker (944e9120, with standard names 96) ran from its source on conda-forge's libraries, with no network. The model

@@ -171,6 +171,40 @@ def test_a_next_leg_may_count_from_another_date(client: sluice.Client) -> None:
     assert series(client) == [12, 24, 0.5, 1]
 
 
+DATED = """
+def dated(units, time, kind):
+    with netCDF4.Dataset("his.nc", "w") as file:
+        for name, length in ("time", None), ("x", 40), ("two", 2):
+            file.createDimension(name, length)
+        file.createVariable("time", kind, "time").units = units
+        onset = file.createVariable("onset", "f8", ("time", "x"))
+        onset.setncatts(dict(units=units, bounds="ends"))
+        file.createVariable("ends", "f8", ("time", "x", "two"))
+        file.createVariable("u", "f8", ("time", "x"))
+        for variable in file.variables.values():
+            variable[0] = time
+"""
+
+
+def test_a_rounded_time_is_not_later_in_other_units(client: sluice.Client) -> None:
+    launch(model(f"{DATED}dated('days since 2000-01-01', 100 + 1 / 24, 'f4')"))
+    again = model(f"{DATED}dated('hours since 2000-04-10', 1, 'f4')")
+    assert "has reached the time" in launch(again, exits=1)
+    launch(model(f"{DATED}dated('hours since 2000-04-10', 1.01, 'f4')"))
+    assert len(series(client)) == 2
+
+
+@pytest.mark.usefixtures("client")
+def test_a_stub_gives_no_times_in_the_units_of_another_leg() -> None:
+    launch(model(f"{DATED}dated('hours since 2000-01-01', 12, 'f8')"), readers=ARCHIVE)
+    launch(model(f"{DATED}dated('days since 2000-01-02', 1, 'f8')"), readers=ARCHIVE)
+    read = "assert netCDF4.Dataset('his.nc')[{!r}][:].max() == 1".format
+    for name in "time", "u":
+        launch(model(read(name)))
+    for name in "onset", "ends":
+        assert "is kept in other units" in launch(model(read(name)), exits=1)
+
+
 def test_a_folder_that_was_wiped_discards_nothing(client: sluice.Client) -> None:
     launch(model("leg([1, 2])"))
     run("rm", "-r", "his.nc", ".sluice-netcdf")

@@ -1,18 +1,24 @@
 """A file for each tile, with the attributes that each model gives it."""
 
+import re
+import shlex
 from pathlib import Path
 
 import netCDF4
 import numpy as np
 import pytest
+import xarray
+from harness import run
 from launching import launch, model, series, steps_of, stream_of
 
 import sluice
+from support import running_cluster
 
 pytest_plugins = ["launch_fixtures"]
 
 # Four processes write a grid of 6 by 8 cells. `u` lies on the edges, if the model has them.
 TILES = """
+PREFIX = ""
 def tile(kind, number, times, reopens_at=None, first_folder=None, warmth=0):
     top, left = number // 2 * 3, number % 2 * 4
     names = {"mitgcm": f"his.t{number + 1:03}.nc", "fms": f"his.nc.{number:04}"}
@@ -27,7 +33,7 @@ def tile(kind, number, times, reopens_at=None, first_folder=None, warmth=0):
         y: np.arange(top, top + 3),
         "Xp1": np.arange(left, left + 5),
     }
-    file = netCDF4.Dataset(name, "w" if reopens_at is None else "a")
+    file = netCDF4.Dataset(PREFIX + name, "w" if reopens_at is None else "a")
     def put(name, dims, index, values):
         if name not in file.variables:
             file.createVariable(name, "f8", dims)
@@ -131,6 +137,63 @@ def test_mitgcm_begins_a_leg_with_the_last_record_again(client: sluice.Client) -
     # One tile has other values at that time.
     assert "sluice rewind" in leg("[5, 6], None, None, 1", exits=1)
     assert_joined(client, [1, 2, 3, 5])
+
+
+def test_members_that_write_to_numbered_folders_elsewhere(client: sluice.Client) -> None:
+    for number, member in enumerate("ab", 1):
+        Path(member).mkdir()
+        Path(f"scratch_{number:04}").mkdir()
+        prefix = f"../scratch_{number:04}/"
+        launch(model(f"{TILES}os.chdir({member!r}); PREFIX = {prefix!r}; tiles('mitgcm', [1])"))
+        assert_joined(client, [1], path=f"{member}/scratch/his.nc")
+
+
+ONE_TILE = """
+def mitgcm(units, times):
+    with create() as file:
+        file.setncatts(dict(MITgcm_mnc_ver=0.9, tile_number=1, sNx=4, sNy=3, Nx=4, Ny=3))
+        file["time"].units = units
+        for record, time in enumerate(times):
+            write(file, record, time)
+"""
+
+
+def test_the_same_numbers_from_another_date_are_no_repeat(client: sluice.Client) -> None:
+    launch(model(f"{ONE_TILE}mitgcm('days since 2000-01-01', [0])"))
+    launch(model(f"{ONE_TILE}mitgcm('days since 2000-02-01', [0, 1])"))
+    assert series(client) == [0, 0, 1]
+
+
+@pytest.mark.usefixtures("client")
+@pytest.mark.parametrize("was_archived", [True, False])
+def test_a_repeat_in_a_new_cluster(tmp_path: Path, was_archived: bool) -> None:
+    def leg(times: list[int], *readers: str, exits: int = 0) -> str:
+        return launch(model(f"{TILES}tiles('mitgcm', {times})"), readers=readers, exits=exits)
+
+    archive = ("--archive", "out")
+    leg([1, 2], *archive)
+    leg([2, 3], *(archive if was_archived else ("--consumers", "idle")))
+    with running_cluster(tmp_path / "next") as cluster:
+        there = ("--cluster", str(cluster))
+        if not was_archived:
+            advice = re.findall("sluice rewind .*", leg([3, 4], *archive, *there, exits=1))[0]
+            run(*shlex.split(advice), *there)
+        leg([3, 4], *archive, *there)
+    saved = xarray.open_zarr("out/his.zarr")  # type: ignore[no-untyped-call]
+    assert saved["T"].values.tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is another file's step")
+@pytest.mark.usefixtures("client")
+def test_a_stub_gives_the_record_that_was_passed_over() -> None:
+    for times in [1, 2], [2, 3]:
+        launch(model(f"{ONE_TILE}mitgcm('s', {times})"))
+    try:
+        launch(model("assert netCDF4.Dataset('his.nc')['time'][:].tolist() == [2, 3]"))
+    except AssertionError as failure:
+        if "its record 0, counting from 0, is no longer a step" in str(failure):
+            pytest.fail("the repeated record cannot be read")
+        raise
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it comes too late")

@@ -1,5 +1,7 @@
 #include "layer/departed.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "dataset/archived_rows.h"
 
 namespace sluice::netcdf {
@@ -70,6 +72,25 @@ Result<Departed> Departed::Of(const Outlet& outlet, dataset::Sources sources) {
     }
     return departed;
   });
+}
+
+Status Departed::CheckUnits(const Header& header, const Variable& variable) {
+  if (checked_.contains(variable.name)) return {};
+  for (const Variable& each : header.variables) {
+    if (each.name != variable.name && TextOf(each.attributes, "bounds") != variable.name &&
+        TextOf(each.attributes, "climatology") != variable.name) {
+      continue;
+    }
+    const ArraySpec* const stored = reading_.dataset().VariableOf(each.name);
+    if (stored == nullptr || stored->units == TextOf(each.attributes, "units") ||
+        !boost::icontains(stored->units, " since ")) {
+      continue;
+    }
+    return Fail(Code::kConflict, "{} is kept in other units, {}. Open the archive's folder instead",
+                Quoted(each.name), Quoted(stored->units));
+  }
+  checked_.insert(variable.name);
+  return {};
 }
 
 Result<bool> Departed::Read(const Variable& variable, Step first, std::size_t count,

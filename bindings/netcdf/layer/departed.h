@@ -1,6 +1,8 @@
 // The records that a file's writer has sent, for a program that reads the file later.
 #pragma once
 
+#include <set>
+
 #include "layer/outlet.h"
 #include "layer/reading.h"
 #include "layer/values.h"
@@ -13,6 +15,8 @@ class Departed {
   // The sources' steps are those of one file, as `outlet` knew them when that was opened.
   [[nodiscard]] static Result<Departed> Of(const Outlet& outlet, dataset::Sources sources);
 
+  // An archive keeps times and their bounds in its first leg's units, which a file may not have.
+  [[nodiscard]] Status CheckUnits(const Header& header, const Variable& variable);
   // As File::Read. `slab` is of one record, and is read from `count` steps, `every` apart.
   [[nodiscard]] Result<bool> Read(const Variable& variable, Step first, std::size_t count,
                                   std::size_t every, Slab slab, Memory<std::byte> to);
@@ -25,6 +29,7 @@ class Departed {
   std::string stream_;
   std::string why_gone_;
   std::map<Step, std::size_t> rows_;
+  std::set<std::string> checked_;  // Variables whose units are the file's.
   Bytes scratch_;
 };
 

@@ -369,7 +369,10 @@ Status File::Send(Record& record, bool is_in_doubt) {
   }
   if (Status kept = Agreed(KeepFixed()); !kept) return kept;
   // A restart begins with its checkpoint's state, which the stream may have already.
-  if (next_ == 0 && !first_step_ && outlet_->EndsWith(note)) {
+  const Result<bool> is_repeat =
+      next_ == 0 && !first_step_ ? outlet_->EndsWith(note, place_.stub().archive) : false;
+  if (!is_repeat) return Fail(is_repeat.error());
+  if (*is_repeat) {
     ++next_;
     return {};
   }

@@ -47,6 +47,8 @@ Result<bool> File::ReadDeparted(const Variable& variable, std::uint64_t first, s
     if (!opened) return Fail(opened.error());
     departed_ = std::move(*opened);
   }
+  if (const Status same = departed_->CheckUnits(header_, variable); !same)
+    return Fail(same.error());
   return departed_->Read(variable, *first_step_ + first, count, every, slab, to);
 }
 

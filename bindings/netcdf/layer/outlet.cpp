@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/archive_calls.h"
+#include "dataset/archived_rows.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -104,9 +105,21 @@ bool Outlet::HasFixed(Digest values) const {
   return notes_.all().empty() || notes_.all().back().fixed_values == values;
 }
 
-bool Outlet::EndsWith(const Note& note) const {
-  return note.values != Digest() && !notes_.all().empty() &&
-         notes_.all().back().values == note.values && HasFixed(note.fixed_values);
+Result<bool> Outlet::EndsWith(const Note& note, const std::string& archive) const {
+  if (note.values == Digest() || notes_.all().empty()) return false;
+  const Note& last = notes_.all().back();
+  if (last.values != note.values || !HasFixed(note.fixed_values) || !note.time || !last.time ||
+      !std::is_eq(OrderOf(*note.time, *last.time))) {
+    return false;
+  }
+  if (last.cluster == cluster() || archive.empty()) return true;
+  // The last job's cluster may have ended before its archive had that step.
+  return Image().map([&](const wire::StreamImage& image) {
+    if (CompleteEnd(image) > last.step) return true;
+    const Result<dataset::ArchivedRows> saved = dataset::ArchivedRows::Load(archive);
+    return !saved || !saved->shown.takes_all || saved->rows.empty() ||
+           saved->rows.back().last >= last.step;
+  });
 }
 
 Result<Notes> Outlet::NotesOfFirstRank() const {

@@ -49,8 +49,8 @@ class Outlet {
   [[nodiscard]] bool IsUnderWay() const;
   // Whether that step, if there is one, has these fixed values.
   [[nodiscard]] bool HasFixed(Digest values) const;
-  // Whether that step is known to have all values of this record.
-  [[nodiscard]] bool EndsWith(const Note& note) const;
+  // Whether that step is known to have all values of this record, and is not known to be lost.
+  [[nodiscard]] Result<bool> EndsWith(const Note& note, const std::string& archive) const;
 
   // For a rank that shares a file with rank 0, and goes by that one's notes.
   [[nodiscard]] Status FollowFirstRank();

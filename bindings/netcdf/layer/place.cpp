@@ -202,7 +202,7 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   // The notes of all tiles lie together.
   if (const fs::path folder = fs::path(stub_.path).parent_path();
       is_new && rule_.stream.empty() && PathOfWhole(tile).parent_path() != folder) {
-    stub_.notes_folder = folder.parent_path() / kOwnFolder;
+    stub_.notes_folder = HomeOf(folder) / kOwnFolder;
   }
   if (const fs::path archives = process_->settings().archives; !archives.empty()) {
     const std::string archive = archives / ArchiveFor(tile);

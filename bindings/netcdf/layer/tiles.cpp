@@ -251,7 +251,16 @@ fs::path JoinedFolder(const fs::path& folder) {
   std::error_code error;
   if (!std::regex_match(name, parts, kNumbered) || fs::equivalent(folder, ".", error))
     return folder;
-  return folder.parent_path() / parts.str(1);
+  return HomeOf(folder) / parts.str(1);
+}
+
+// The processes of one run share the folder that they run in. Numbered folders elsewhere may be
+// those of an ensemble's members.
+fs::path HomeOf(const fs::path& folder) {
+  std::error_code error;
+  const fs::path own = fs::current_path(error);
+  const bool is_inside = std::ranges::mismatch(own, folder).in1 == own.end();
+  return is_inside ? folder.parent_path() : own;
 }
 
 }  // namespace sluice::netcdf

@@ -48,5 +48,7 @@ struct Stretch {
 [[nodiscard]] fs::path JoinedPath(const fs::path& path);
 // MITgcm may make a folder for each process, with the next free number: "mnc_0003" gives "mnc".
 [[nodiscard]] fs::path JoinedFolder(const fs::path& folder);
+// Where that joined folder, and the notes of its tiles, lie.
+[[nodiscard]] fs::path HomeOf(const fs::path& folder);
 
 }  // namespace sluice::netcdf

@@ -1,5 +1,8 @@
 #include "layer/times.h"
 
+#include <cmath>
+#include <limits>
+
 #include "archive/time/calendar.h"
 #include "layer/values.h"
 
@@ -10,6 +13,12 @@ Result<archive::TimeScale> ScaleOf(const Time& time) {
   return archive::Calendar::Of(time.calendar).and_then([&](const archive::Calendar& calendar) {
     return archive::TimeScale::Of(time.units, calendar);
   });
+}
+
+// In milliseconds, as a Moment.
+long double RoundingOf(const Time& time, const archive::TimeScale& scale) {
+  const long double share = time.is_float32 ? std::numeric_limits<float>::epsilon() / 2 : 0;
+  return 0.5L + share * std::abs(time.value()) * scale.unit_ns / 1e6L;
 }
 
 }  // namespace
@@ -25,6 +34,7 @@ Time TimeOf(const Variable& variable, ByteView element) {
   }
   time.is_packed = FindAttribute(variable.attributes, "scale_factor") != nullptr ||
                    FindAttribute(variable.attributes, "add_offset") != nullptr;
+  time.is_float32 = variable.dtype == DType::kFloat32;
   return time;
 }
 
@@ -36,7 +46,10 @@ std::partial_ordering OrderOf(const Time& one, const Time& other) {
     return std::partial_ordering::unordered;
   const std::optional<archive::Moment> first = mine->MomentOf(one.value());
   const std::optional<archive::Moment> second = theirs->MomentOf(other.value());
-  return first && second ? *first <=> *second : std::partial_ordering::unordered;
+  if (!first || !second) return std::partial_ordering::unordered;
+  const long double gap = static_cast<long double>(*first) - static_cast<long double>(*second);
+  const bool is_rounding = std::abs(gap) <= RoundingOf(one, *mine) + RoundingOf(other, *theirs);
+  return is_rounding ? std::partial_ordering::equivalent : gap <=> 0.0L;
 }
 
 std::optional<std::size_t> TimeVariableOf(const Header& header) {

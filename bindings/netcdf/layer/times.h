@@ -13,13 +13,15 @@ struct Time {
   std::string units{};
   std::vector<Attribute> calendar{};
   bool is_packed = false;
+  bool is_float32 = false;
 
   [[nodiscard]] double value() const { return std::bit_cast<double>(bits); }
 };
 
 [[nodiscard]] Time TimeOf(const Variable& variable, ByteView element);
 
-// Times in different units are in order only if both are dates of one calendar.
+// Times in different units are in order only if both are dates of one calendar. They are the
+// same if rounding could explain their difference.
 [[nodiscard]] std::partial_ordering OrderOf(const Time& one, const Time& other);
 
 // The variable that has it, if there is one.
