@@ -65,3 +65,22 @@ The baseline, 280226d, did not run, so the 10% against it is not traced.
 | Now | 3.31, 3.24, 3.28, 3.53, 3.63 | 3.31 | 3.46, 3.53, 3.39, 3.51, 3.64 | 3.51 |
 
 No loss shows, but these runs do not resolve 3%.
+
+## Puts still go first
+
+Two runs of `bench/catch_up.py` at 459af60e gave stalls of 1.13 and 1.12, or 1.10 and 1.15 with no pause, and 1.55 and 1.37 with a host lost. Readers took 1.02 and 1.03, or 1.18 and 1.32 with no pause.
+No earlier build ran beside them, and the cores waited 51 s for their host in each. [The earlier figures](puts-first.md#results) were 1.12 to 1.14, 1.11, and 1.34 to 1.49, and for readers 1.04 and 1.18.
+
+## Against Valkey and SST again
+
+[peers.py](trials/figures/peers.py) ran three times on that machine, with fields with land, Valkey 9.1.0 and ADIOS2 2.10.2. **It was not quiet:** the cores waited 86, 150 and 86 s in rounds of about 32 s.
+All three systems were slower than [for 0.4.0](figures-of-0.4.0.md#the-peers), and most so where they compress. So these do not replace those figures, and do not show whether Sluice has changed.
+
+| ms | Stall | Until read | For 0.4.0 |
+|---|---|---|---|
+| Sluice | 285, 430, 298 | 403, 616, 421 | 237; 320 |
+| Until the arrays are free | 98, 110, 104 | 439, 523, 438 | 67; 352 |
+| Valkey with a replica | 597, 559, 537 | 610, 590, 558 | 517; 532 |
+| With Blosc's zstd | 444, 470, 419 | 509, 540, 486 | 292; 356 |
+| SST, whose first figure was not captured | 42, 39 | 588, 574 | 33; 526 |
+| With Blosc's lz4 | 149, 142, 133 | 405, 444, 427 | 106; 372 |
