@@ -96,6 +96,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Drafts](drafts.md) | A step is written piece by piece, through a bounded buffer |
 | [Bundles](bundles.md) | Plain small puts are kept together, and what still bounds a blocking one |
 | [Combined gets](combined-gets.md) | One of a host's ranks carries the thin gets of those that queue |
+| [Lanes](lanes.md) | On many nodes, a carrier takes a few nodes' shares of many gets |
+| [Turns and corks](turns-and-corks.md) | Small replies share a turn and their packets |
 | [Combined puts](combined-puts.md) | They gain on slow links and lose on busy cores, so puts go alone |
 | [One voice for a host](one-voice.md) | Idle ranks renew their leases with one ping, and idle links are seldom probed |
 | [Thousands of ranks at one board](crowds-at-the-board.md) | They are called to their seats, and a host with no link has no budget |
@@ -192,6 +194,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Starting and stopping a cluster](starting-a-cluster.md) | Its own address, locks instead of pids, and named runs |
 | [The netCDF layer](netcdf-layer.md) | One core under netCDF and PnetCDF, and when a record is complete |
 | [Reading through netCDF](netcdf-reading.md) | Unmodified tools read a stream or an archive as a file |
+| [Real models](real-models.md) | ROMS, MITgcm, E3SM-IO and FMS through the layer, a CF checker, and the layer's cost |
 | [Fixed arrays and text](fixed-arrays.md) | Every step holds them, so the ledger needs few rules |
 | [One dataset](one-dataset.md) | A stream and its archive, with rows that are fixed when it opens |
 | [When files may be deleted](unreleased-steps.md) | Commands ask what the data is, and refuse in doubt |
