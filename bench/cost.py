@@ -8,27 +8,24 @@ The last line is JSON, whose fields bench/README.md explains.
 
 import argparse
 import json
-import multiprocessing
 import os
 import statistics
-import sys
 import time
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
 import numpy as np
+from busy_model import FULL_RANKS, HOST_MBIT, HOST_RANKS, RANK_BYTES_PER_S, Fields, Work, stamp
 from emulation import CLUSTER, Hosts, Links, Ranks, isolate, move_to, now
 from numpy.typing import NDArray
 
 import sluice
 
-FULL_RANKS, HOST_RANKS, NODES, HOST_MBIT, MTU = 4096, 128, 24, 50_000, 2044
-RANK_BYTES_PER_S = 2e12 / 25 / FULL_RANKS
+NODES, MTU = 24, 2044
 STEPS_OF_MEMORY = NODES * 256e9 / 2e12
 NODE_OVERHEAD_BYTES = 40 << 20  # Which is nothing at full size.
 TILE, READERS, STREAM = (50, 96, 128), 4, "model"
-Values = NDArray[np.float32]
 
 
 def parse_options() -> argparse.Namespace:
@@ -51,64 +48,31 @@ def parse_options() -> argparse.Namespace:
 
 
 class Model:
-    """What all ranks know. Their tiles lie side by side along the rows."""
+    """What all ranks know."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.cores = sorted(os.sched_getaffinity(0))[: options.ranks]
-        self.arrivals = np.frombuffer(multiprocessing.RawArray("q", options.ranks), np.int64)
-        self.scratch = np.linspace(0, 1, 4096)
-        self.sines = 10_000
-        began = time.thread_time()
-        self.compute()
-        self.sines = round(self.sines * options.meet_ms / 1e3 / (time.thread_time() - began))
-
+        self.work = Work(options.ranks)
+        self.work.size(options.meet_ms)
         count = max(1, round(RANK_BYTES_PER_S * options.period / (4 * np.prod(TILE))))
-        self.names = [f"field{number}" for number in range(count)]
-        self.ocean = self._ocean((TILE[0], TILE[1] + options.ranks + count, TILE[2]))
-        self.rank_bytes = count * 4 * int(np.prod(TILE))
-
-    def _ocean(self, shape: tuple[int, int, int]) -> Values:
-        """It packs as an ocean model's fields do: 2.6 times with land, and 1.7 without."""
-        level, y, x = np.indices(shape)
-        waves = np.sin(x / 17 + y / 29) + np.cos(y / 13 - x / 41 + level / 9)
-        values = 20 - level / 5 + waves + np.random.default_rng(62).normal(0, 0.04, shape)
-        depth = 35 + 35 * np.sin(x / 23) * np.cos(y / 19)
-        return np.where(self.options.sea | (level < depth), values, 0).astype(np.float32)
-
-    def field(self, rank: int, number: int) -> Values:
-        return self.ocean[:, rank + number : rank + number + TILE[1]].copy()
-
-    def compute(self) -> None:
-        for _ in range(self.sines):
-            np.sin(self.scratch)
-
-    def meet(self, rank: int) -> None:
-        """It spins, as MPI does."""
-        self.arrivals[rank] += 1
-        while self.arrivals.min() < self.arrivals[rank]:
-            pass
-
-
-def stamp(field: Values, step: int) -> None:
-    """Changes every 16 KiB, so that a put that read the field late would be found out."""
-    field.reshape(-1)[::4099] = 20 + step / 64
+        self.fields = Fields(TILE, options.ranks, count, options.sea)
 
 
 def produce(model: Model, rank: int, pipe: Connection) -> None:
     options = model.options
     move_to("model")
     os.sched_setaffinity(0, {model.cores[rank]})
-    fields = {name: model.field(rank, number) for number, name in enumerate(model.names)}
-    fields[model.names[0]][0, 0, 1] += options.spoil
-    shape = (TILE[0], TILE[1] * options.ranks, TILE[2])
-    arrays = [sluice.Array(name, "float32", shape) for name in fields]
+    fields = model.fields.of(rank)
+    fields[model.fields.names[0]][0, 0, 1] += options.spoil
+    arrays = [sluice.Array(name, "float32", model.fields.shape) for name in fields]
     layout = sluice.Declaration(arrays, participants=options.ranks, consumers={"analysis": READERS})
     writer = sluice.connect(CLUSTER).writer(STREAM, rank)
-    start, buffer = (0, rank * TILE[1], 0), None if options.blocking else 0.75 * model.rank_bytes
+    start = model.fields.start(rank)
+    buffer = None if options.blocking else 0.75 * model.fields.rank_bytes
     while True:
         steps, meetings, with_output = pipe.recv()
-        model.meet(rank)
+        model.work.meet(rank)
         began, held, others_ran = now(), 0.0, time.process_time() - time.thread_time()
         for step in steps:
             for field in fields.values():
@@ -121,8 +85,8 @@ def produce(model: Model, rank: int, pipe: Connection) -> None:
             for field in fields.values():
                 stamp(field, -1)
             for _ in range(meetings):
-                model.compute()
-                model.meet(rank)
+                model.work.compute()
+                model.work.meet(rank)
             held -= now()
             if put:
                 put.wait()
@@ -134,8 +98,8 @@ def consume(model: Model, reader_rank: int, pipe: Connection) -> None:
     move_to("analysis")
     client = sluice.connect(CLUSTER)
     reader = client.reader(STREAM, "analysis", reader_rank)
-    names = model.names[reader_rank::READERS]
-    got = {name: np.ones((TILE[0], TILE[1] * model.options.ranks, TILE[2]), "f4") for name in names}
+    names = model.fields.names[reader_rank::READERS]
+    got = {name: np.ones(model.fields.shape, "f4") for name in names}
     while True:
         stored = 0
         for number in pipe.recv():
@@ -144,18 +108,14 @@ def consume(model: Model, reader_rank: int, pipe: Connection) -> None:
             step.read_into([sluice.Piece(name, out, (0, 0, 0)) for name, out in got.items()])
             step.release()
             for name, out in got.items():
-                for rank, tile in enumerate(np.split(out, model.options.ranks, axis=1)):
-                    expected = model.field(rank, model.names.index(name))
-                    stamp(expected, number)
-                    if not np.array_equal(tile, expected):
-                        sys.exit(f"{name} of rank {rank} has a wrong value in step {number}")
+                model.fields.check(name, number, out)
         pipe.send(stored)
 
 
 def measure(options: argparse.Namespace) -> dict[str, object]:
     model = Model(options)
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(model.cores))
-    step_bytes = options.ranks * model.rank_bytes
+    step_bytes = options.ranks * model.fields.rank_bytes
     Hosts(
         options.program,
         [HOST_MBIT * options.ranks // FULL_RANKS] * NODES,
