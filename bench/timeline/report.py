@@ -122,9 +122,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("machines", type=Path, nargs="+", help="a folder for each machine")
     parser.add_argument("--first-step", type=int, default=1, help="earlier ones are left out")
+    parser.add_argument("--last-step", type=int, help="and later ones")
     arguments = parser.parse_args()
     machines = [Machine(folder) for folder in arguments.machines]
-    last = max(span.step or 0 for machine in machines for span in machine.spans)
+    steps = (span.step or 0 for machine in machines for span in machine.spans)
+    last = arguments.last_step or max(steps)
     for phase in PHASES:
         report(phase, machines, range(arguments.first_step, last + 1))
 
