@@ -75,8 +75,8 @@ borrows in lumps, so the use can pass the cap.
 ## What the ledger's records cost
 
 Steps may borrow up to three quarters of the arena for their records, unless a node has `--ledger-memory`. Any step that
-readers need may borrow, and empty promises yield to its loan as they do to its bytes. Two steps of each stream's backlog
-may borrow what the other streams' windows leave. What one stream has borrowed does not count against another's backlog.
+readers need may borrow, and empty promises yield to its loan as they do to its bytes. Two steps of each stream's backlog,
+besides those that readers have open, may borrow what the other streams' windows leave. What one stream has borrowed does not count against another's backlog.
 
 A stream's floor includes the loan that its next steps would take. New streams leave that of its last step, and backlogs
 that of its largest. When a step waits for memory, the ledger forgets freed steps and repays what it does not use.

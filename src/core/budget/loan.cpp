@@ -158,7 +158,9 @@ bool MayBorrow(const State& state, const Stream& stream, Step step) {
     std::size_t earlier = 0;
     for (const Step other : steps) {
       if (other >= step) break;
-      if (!HasOwnRoom(*state.FindLive(stream, other)) && ++earlier == 2) return false;
+      const StagedStep& staged = *state.FindLive(stream, other);
+      const bool is_open = staged.complete() && !staged.opens.pins.empty();
+      if (!HasOwnRoom(staged) && !is_open && ++earlier == 2) return false;
     }
     return true;
   };

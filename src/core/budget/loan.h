@@ -25,7 +25,8 @@ namespace sluice::core {
 // By how much the loans that hold records may still grow, for a backlog.
 [[nodiscard]] std::uint64_t LeftToLend(const State& state);
 // Any needed step may. So may two of each stream, such as the one that is read next and one to fill
-// meanwhile. Monitors' steps do not count, and nor do settled ones that have their own loan.
+// meanwhile. Monitors' steps do not count, nor settled ones that have their own loan, nor those
+// that readers have open, whose catalogs cannot leave.
 [[nodiscard]] bool MayBorrow(const State& state, const Stream& stream, Step step);
 // The most that could be lent in an empty cluster that must hold `need` bytes of fragments too.
 [[nodiscard]] std::uint64_t MostLoan(const State& state, std::int64_t need);

@@ -252,6 +252,28 @@ TEST(Catalogs, OfOpenStepsLeaveIfTheLedgerCannotHoldTheirWindow) {
   EXPECT_TRUE(rig.Find("s", 0)->catalog.present());
 }
 
+TEST(Catalogs, OfStepsThatReadersCatchUpOnDoNotStopTheModel) {
+  constexpr Step kBacklog = 12;
+  constexpr Step kOpen = 9;
+  for (const Rank ranks : {500, 2000}) {
+    SCOPED_TRACE(ranks);
+    Rig rig({.nodes = 12, .memory_bytes = kGiB, .ledger_bytes = kMiB, .lends = true});
+    CatalogNodes nodes(rig);
+    ASSERT_EQ(PileUp(rig, nodes, kBacklog, ranks, 1), kBacklog);
+    for (Step step = 0; step < kOpen; ++step) {
+      ASSERT_FALSE(rig.Apply("s", core::Pin{step, {"analysis"}, Token{step + 1}}).error);
+      rig.Apply(WantOf(rig, step, core::CatalogUse::kCall));
+      nodes.Settle();
+      ASSERT_TRUE(rig.Find("s", step)->catalog.present());
+    }
+    for (Step step = kBacklog; step < kBacklog + 8; ++step) {
+      ASSERT_TRUE(PutPatiently(rig, nodes, "s", step, StepOf(ranks, ranks))) << step;
+    }
+    // The steps that nobody has opened still leave, and do not pile up on the loan.
+    EXPECT_LT(rig.state().loan_bytes, (kOpen + 4) * rig.Find("s", 0)->metadata.whole);
+  }
+}
+
 TEST(Catalogs, CostANodeLessThanAThirdOnEightTimesAsManyNodes) {
   const auto cost_of_a_step = [](NodeId count) {
     Rig rig({.nodes = count, .memory_bytes = kGiB, .ledger_bytes = 32 * kMiB, .lends = true});
