@@ -208,10 +208,14 @@ def produce(host: Host, place: int) -> None:
     producer.writer.close()
     if not reports:
         return
-    wait_for("the readers, who release only what is right", lambda: not producer.client.status().buffers)
+    wait_for(
+        "the readers, who release only what is right", lambda: not producer.client.status().buffers
+    )
     alone = statistics.mean(figures["wall_s"] for step, figures in taken if step is None)
     shares = {
-        name: round(statistics.mean(figures[f"{name}_s"] for step, figures in taken if step) / alone, 3)
+        name: round(
+            statistics.mean(figures[f"{name}_s"] for step, figures in taken if step) / alone, 3
+        )
         for name in ("wall", "handing", "saving", "background")
     }
     step_bytes = host.fields.rank_bytes * host.fields.ranks
