@@ -24,6 +24,7 @@ from emulation import now, wait_for
 import sluice
 
 LEVELS, COLUMNS = 50, 128
+FIGURES = ("host", "handing", "saving", "background")
 
 
 def parse_options() -> argparse.Namespace:
@@ -95,7 +96,7 @@ class Host:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.work = Work(options.ranks)
-        self.figures = np.frombuffer(multiprocessing.RawArray("d", 3 * options.ranks))
+        self.figures = np.frombuffer(multiprocessing.RawArray("d", len(FIGURES) * options.ranks))
         host_bytes = RANK_BYTES_PER_S * options.period * HOST_RANKS * options.mbit / HOST_MBIT
         rows = round(host_bytes / (options.ranks * options.variables * 4 * LEVELS * COLUMNS))
         ranks = options.hosts * options.ranks
@@ -122,14 +123,17 @@ class Producer:
         self.meet_all()
         host.work.size(options.meet_ms)
 
-    def meet_all(self) -> None:
+    def meet_all(self) -> float:
+        """Returns how long this host waited for the others."""
         self.host.work.meet(self.place)
+        began = now()
         if self.meeting:
             self.meeting.gather([])
         self.host.work.meet(self.place)
+        return now() - began
 
-    def hand_over(self, step: int) -> Callable[[], object]:
-        """Each field is the model's again after its call. Returns what waits until all are saved."""
+    def hand_over(self, step: int) -> Callable[[], None]:
+        """A field is the model's again after its call. Returns the wait until all are saved."""
         if not self.options.started_puts:
             draft = self.writer.begin(step, self.layout)
             for name, field in self.fields.items():
@@ -145,7 +149,12 @@ class Producer:
             return started
 
         puts = [put(name, field) for name, field in self.fields.items()]
-        return lambda: [started.retry() for started in puts]
+
+        def save() -> None:
+            for started in puts:
+                started.retry()
+
+        return save
 
     def run_step(self, step: int | None, meetings: int) -> dict[str, float]:
         """With no number it has no output. Only a host's first rank gets the figures."""
@@ -159,27 +168,29 @@ class Producer:
         handing = now() - handing
         for field in self.fields.values():
             stamp(field, -1)
+        waited = 0.0
         for meeting in range(1, meetings + 1):
             work.compute()
             if meeting % max(1, round(options.hosts_meet_ms / options.meet_ms)):
                 work.meet(self.place)
             else:
-                self.meet_all()
+                waited += self.meet_all()
         saving = now()
         if save:
             save()
         background = time.process_time() - time.thread_time() - others_ran
-        figures = self.host.figures.reshape(-1, 3)
-        figures[self.place] = handing, now() - saving, background
+        figures = self.host.figures.reshape(-1, len(FIGURES))
+        figures[self.place] = now() - began - waited, handing, now() - saving, background
         work.meet(self.place)
         if not self.meeting:
             return {}
         rows = np.array(self.meeting.gather(figures.tolist()))
         return {
             "wall_s": now() - began,
-            "handing_s": rows[:, 0].max(),
-            "saving_s": rows[:, 1].max(),
-            "background_s": rows[:, 2].mean(),
+            "host_s": float(np.median(rows[:, 0].reshape(options.hosts, -1).max(axis=1))),
+            "handing_s": rows[:, 1].max(),
+            "saving_s": rows[:, 2].max(),
+            "background_s": rows[:, 3].mean(),
         }
 
     def meetings_in_period(self) -> int:
@@ -187,8 +198,7 @@ class Producer:
         meetings = round(self.options.period * 1e3 / self.options.meet_ms)
         trial = self.run_step(None, max(1, meetings // 5))
         if self.meeting:
-            longest = max(self.meeting.gather([[trial["wall_s"]]]))[0]
-            self.host.figures[0] = meetings * self.options.period / 5 / longest
+            self.host.figures[0] = meetings * self.options.period / 5 / trial["host_s"]
         self.host.work.meet(self.place)
         return max(1, round(float(self.host.figures[0])))
 
@@ -211,13 +221,14 @@ def produce(host: Host, place: int) -> None:
     wait_for(
         "the readers, who release only what is right", lambda: not producer.client.status().buffers
     )
-    alone = statistics.mean(figures["wall_s"] for step, figures in taken if step is None)
-    shares = {
-        name: round(
-            statistics.mean(figures[f"{name}_s"] for step, figures in taken if step) / alone, 3
-        )
-        for name in ("wall", "handing", "saving", "background")
-    }
+
+    def mean(name: str, with_output: bool) -> float:
+        steps = (figures for step, figures in taken[1:] if (step is not None) == with_output)
+        return statistics.mean(figures[f"{name}_s"] for figures in steps)
+
+    alone = mean("host", False)
+    shares = {name: round(mean(name, True) / alone, 3) for name in FIGURES}
+    shares["wall"] = round(mean("wall", True) / mean("wall", False), 3)
     step_bytes = host.fields.rank_bytes * host.fields.ranks
     print(json.dumps(shares | {"period_s": round(alone, 2), "step_bytes": step_bytes}))
 
@@ -226,7 +237,7 @@ def consume(host: Host, place: int) -> None:
     options = host.options
     rank = (options.host_index - options.hosts) * options.ranks + place
     whole = np.ones(host.fields.shape, np.float32)
-    reader = sluice.connect().reader(options.stream, "analysis", rank)
+    reader = sluice.connect().reader(options.stream, "analysis", rank, timeout=None)
     for number in range(1 + options.turns * options.steps):
         step = reader.open(number)
         for name in host.fields.names[rank :: host.readers]:
