@@ -80,6 +80,12 @@ def test_rules_for_a_variable_that_never_comes(
     assert series(client) == saved
 
 
+def test_rules_may_have_comments_and_pasted_spaces(client: sluice.Client) -> None:
+    rules = "; Dated files.\nstream =\u00a0commented  # All.\ncomplete = whole\t; As usual."
+    launch(model("with create() as file: write(file, 0, 1)"), rules=rules)
+    assert "commented" in [each.name for each in client.status().streams]
+
+
 @pytest.mark.parametrize(
     ("call", "why"),
     [

@@ -2,6 +2,7 @@
 
 #include <fnmatch.h>
 
+#include <algorithm>
 #include <map>
 #include <sstream>
 
@@ -50,8 +51,16 @@ Status Apply(const std::string& key, const std::string& value, Rule& rule) {
   return {};
 }
 
+// Without its comment, and with plain spaces for the no-break ones that pasted text has.
+std::string MeantOf(std::string line) {
+  boost::replace_all(line, "\u00a0", " ");
+  boost::replace_all(line, "\t", " ");
+  line.insert(0, " ");
+  return boost::trim_copy(line.substr(0, std::min(line.find(" #"), line.find(" ;"))));
+}
+
 Status ReadLine(const std::string& line, std::vector<Rule>& rules) {
-  if (line.empty() || line.starts_with('#')) return {};
+  if (line.empty()) return {};
   if (line.size() > 2 && line.starts_with('[') && line.ends_with(']')) {
     rules.push_back({boost::trim_copy(line.substr(1, line.size() - 2))});
     return {};
@@ -82,7 +91,7 @@ Result<std::vector<Rule>> ReadRules(const fs::path& path) {
   std::istringstream lines(*text);
   int number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
-    if (const Status read = ReadLine(boost::trim_copy(line), rules); !read) {
+    if (const Status read = ReadLine(MeantOf(line), rules); !read) {
       return Fail(Code::kInvalidArgument, "{}, line {}: {}", Quoted(path.native()), number,
                   read.error().message);
     }
