@@ -36,12 +36,13 @@ One run each, of six steps. The busy machine had a load of 50 to 120, so only it
 | Lanes, and thin by nodes | Busy | 5,100 | 1,880 |
 | And later pings, and no more lanes in a load than the budget has requests for (not kept) | Busy | 4,900 | 1,474 |
 | Lanes, later pings, a longer standstill, and a first form of expecting company | Busy | 3,400 | 846 |
-| As kept, but expecting no company | Quiet | 4,000 | 938 |
-| As kept, but with pings after 40 ms | Quiet | 3,300 | 769 |
+| Lanes, later pings and the standstill, expecting no company | Quiet | 4,000 | 938 |
+| As kept, with pings after 40 ms | Quiet | 3,300 | 769 |
 
-The old behaviour did not finish that machine's run in the 45 s that it was given, and the build as kept did not run there.
+The old behaviour did not finish that machine's run in the 45 s that it was given.
 
-- **Later pings.** A link was pinged after 40 ms of silence, which on a slow host is most requests. It now waits as long as another node lately took. The patience is three times that, so the answer still has its time. That spares 230 to 860 packets, and its gain in time is not shown.
+- **Later pings, since [taken out](alternatives/flow/later-pings.patch).** A link is pinged after 40 ms of silence, which on a slow host is most requests. To wait as long as another node lately took spared 230 to 860 packets, and no time that was shown.
+  But a node that waits for its flash is silent until it is pinged, so each such wait made the next one longer, and the patience with it. After 20 s of that, a stopped node held a simulated get for 2.6 s, where 0.2 s is allowed. The runs on this page had later pings unless they say otherwise.
 - **A longer standstill.** A carrier returned its load after 250 ms without an answer, and 20 riders then each asked eight nodes. One lost packet did that, in most steps. Three of the host's usual waits are now added, and the next trace had no return. It was not run alone.
 - **Expecting company.** The first two or three gets of a step find nobody waiting, and each asked 90 nodes. A process whose gets were lately combined now fetches two lanes, then four, then the rest, and others join meanwhile. Such a get takes up to three more round trips if nobody comes.
   My guess that the budget would show when to hold back was wrong: large replies let it grow to 3 to 8 MiB.

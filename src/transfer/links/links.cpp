@@ -252,32 +252,19 @@ void Links::Listen(Peer& peer, Duration elapsed) {
   }
   if (silence == 0s) peer.pinged = false;
   peer.silence = silence;
-  if (peer.silence < kPingAfter || peer.pinged) return;
-  // On a host that is short of packets, every request would otherwise bring a ping and its answer.
-  // The patience is several such lulls, so that answer still has its time.
-  if (peer.silence <= LullBeside(peer)) return;
-  peer.pinged = true;
-  peer.link.Tell(wire::DataPing{});
-}
-
-Duration Links::LullBeside(const Peer& peer) const {
-  const Instant now = loop_.Now();
-  Duration lull{};
-  for (const Peer* other : open_) {
-    if (other != &peer && StandingOf(other->node) == Standing::kGood) {
-      lull = std::max(lull, other->lull.At(now));
-    }
+  if (peer.silence >= kPingAfter && !std::exchange(peer.pinged, true)) {
+    peer.link.Tell(wire::DataPing{});
   }
-  return std::min(lull, kLastResortPatience / kLullFactor);
 }
 
 Duration Links::PatienceWith(const Peer& peer) const {
   if (StandingOf(peer.node) > Standing::kSilent) return kLastResortPatience;
-  Duration patience =
-      std::max({kLinkPatience, 2 * peer.cut.At(loop_.Now()), kLullFactor * LullBeside(peer)});
+  const Instant now = loop_.Now();
+  Duration patience = std::max(kLinkPatience, 2 * peer.cut.At(now));
   Spread silent_domains(map_.policy.parity);
   for (const Peer* other : open_) {
     if (StandingOf(other->node) != Standing::kGood) continue;
+    if (other != &peer) patience = std::max(patience, kLullFactor * other->lull.At(now));
     if (other->silence >= kLinkPatience / 2) silent_domains.Add(SiteOf(other->node));
   }
   if (silent_domains.size() > map_.policy.parity) patience = std::max(patience, kCrowdPatience);

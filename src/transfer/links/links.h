@@ -72,8 +72,6 @@ class Links final : Link::Observer {
   void Tick();
   void Listen(Peer& peer, Duration elapsed);
   void NoteLife(Peer& peer);
-  // The longest silence that another node has lately ended with an answer.
-  [[nodiscard]] Duration LullBeside(const Peer& peer) const;
   [[nodiscard]] Duration PatienceWith(const Peer& peer) const;
   void FindDarkRacks();
   void ProbeLater(NodeId node, Duration delay);

@@ -115,29 +115,6 @@ TEST_F(Health, PingsOnALongPathEndWithTheCalls) {
   EXPECT_EQ(network.SentBytes(Rig::kClientHost), sent);
 }
 
-TEST_F(Health, AHostWhoseAnswersAreAllLateStopsPingingForThem) {
-  const Placement placement = rig.MustPut(contents);
-  sim::Network& network = rig.world().network();
-  const auto messages_for_a_get = [&] {
-    const auto count = [&] {
-      std::uint64_t sum = 0;
-      for (NodeId node = 0; node < rig.map().nodes.size(); ++node) {
-        sum +=
-            network.Messages(Rig::kClientHost, Rig::HostOf(node), rig.map().nodes[node].data.port);
-      }
-      return sum;
-    };
-    const std::uint64_t before = count();
-    EXPECT_TRUE(Holds(rig.GetAll(placement), contents));
-    rig.world().RunFor(1s);
-    return count() - before;
-  };
-  const std::uint64_t when_prompt = messages_for_a_get();
-  network.SetLink(Rig::kClientHost, {.latency = 45ms});
-  EXPECT_GT(messages_for_a_get(), when_prompt);
-  EXPECT_EQ(messages_for_a_get(), when_prompt);
-}
-
 TEST_F(Health, WhatQueuesInThisHostIsNotSentAgain) {
   sim::Network& network = rig.world().network();
   rig.MustPut(contents);
@@ -156,6 +133,23 @@ TEST_F(Health, ASlowNodeIsWaitedForWhenThereIsNoOtherWay) {
   three.Crash(2);
   three.world().RunFor(30s);
   EXPECT_TRUE(Holds(three.GetAll(placement), contents));
+}
+
+// The nodes answer each ping at once, so their silences say nothing of how late an answer may be.
+TEST_F(Health, WaitingForFlashDoesNotHideASilentNode) {
+  const Placement spilled = rig.MustPut(contents);
+  rig.SpillAll();
+  for (NodeId node = 0; node < rig.map().nodes.size(); ++node) {
+    sim::FakeLoop* const flash = rig.node(node).flash_loop;
+    flash->Pause();
+    rig.world().After(20s, [flash] { flash->Resume(); });
+  }
+  EXPECT_TRUE(Holds(rig.GetAll(spilled), contents));
+  EXPECT_GT(rig.took(), 19s);
+  const Placement in_memory = rig.MustPut(contents);
+  rig.node(1).process->Pause();
+  EXPECT_TRUE(Holds(rig.GetAll(in_memory), contents));
+  EXPECT_LT(rig.took() / 1ms, 200);
 }
 
 TEST_F(Health, ANodeWhoseFlashIsSlowIsWaitedFor) {
