@@ -78,7 +78,7 @@ Steps<void> Reading::GetBoxes(Tries& tries, const StepPtr& step, Targets pieces)
   auto fetched = Fetch(
       liaison_, carrier_, tries, step->reader->stream, step->reader->consumer.group, step->index,
       [&] { return PrepareBoxes(tries, *step, targets, part_size); },
-      [&](transfer::Whereabouts& found) { return FollowRepair(*step, {&targets.layout}, found); });
+      [&](transfer::Whereabouts& found) { return FollowRepair(*step, targets.layout, {}, found); });
   const Status got = co_await fetched;
   if (part_size == 0) co_return got;
   co_return co_await GetInParts(tries, step, pieces, part_size);
@@ -122,12 +122,11 @@ Steps<void> Reading::GetListed(Tries& tries, const StepPtr& step, std::shared_pt
     co_return co_await GetInParts(tries, step, pieces, gateway_.max_request_items());
   }
   const MakeJob make_job = std::bind_front(&ListedGet::Prepare, &get);
-  const core::Layout listings = get.layouts().empty() ? core::Layout() : core::AllListings();
   auto fetched = Fetch(
       liaison_, carrier_, tries, step->reader->stream, step->reader->consumer.group, step->index,
       [&] { return PrepareListed(tries, *step, get, make_job); },
       [&](transfer::Whereabouts& found) {
-        return FollowRepair(*step, {&listings, &get.boxes()}, found);
+        return FollowRepair(*step, get.boxes(), get.layouts(), found);
       });
   const Status got = co_await fetched;
   if (!got) co_return got;
@@ -161,11 +160,13 @@ Steps<transfer::GetJob> Reading::PrepareListed(Tries& tries, StepState& step, co
   co_return co_await preparing;
 }
 
-Steps<void> Reading::FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
+Steps<void> Reading::FollowRepair(StepState& step, const core::Layout& boxes,
+                                  std::span<const Digest> layouts,
                                   transfer::Whereabouts& whereabouts) {
   constexpr Duration kLeastRest = 1s;
   constexpr int kRestPerLook = 3;  // So large plans and busy gateways are asked less often.
   const auto is_gone = std::bind_front(&GatewayLink::IsGone, &gateway_);
+  const core::Layout listings = layouts.empty() ? core::Layout() : core::AllListings();
   std::optional<std::uint64_t> sound_in;  // The version of the map.
   for (Duration rest = kLeastRest;;) {
     Alarm::Sleeper sleeper;
@@ -176,10 +177,12 @@ Steps<void> Reading::FollowRepair(StepState& step, std::vector<const core::Layou
     if (sound_in == gateway_.map_version()) continue;
     sound_in = gateway_.map_version();
     const Instant began = loop_.Now();
-    for (const core::Layout* layout : wanted) {
+    for (const core::Layout* layout : {&listings, &boxes}) {
       if (layout->empty() || !step.pinned) continue;
       Tries tries(loop_, liaison_.suspensions(), kDefaultTimeout);
-      auto located = Locate(tries, step, *layout);
+      std::vector<Digest> only;
+      if (layout == &listings) only.assign(layouts.begin(), layouts.end());
+      auto located = Locate(tries, step, *layout, std::move(only));
       Result<core::Plan> plan = co_await located;
       if (!plan) co_return Fail(plan.error());
       for (Placement& placement : plan->puts) {

@@ -124,9 +124,10 @@ class Reading {
                                         const MakeJob& make_job);
   Steps<void> Summarize(Tries& tries, StepState& step, std::span<const Region> regions,
                         std::span<Statistics> found);
-  // Locates the wanted boxes again and again while any of their fragments is on a dead node.
-  Steps<void> FollowRepair(StepState& step, std::vector<const core::Layout*> wanted,
-                           transfer::Whereabouts& whereabouts);
+  // Locates the boxes, and the puts with these layouts, again and again while any of their
+  // fragments is on a dead node.
+  Steps<void> FollowRepair(StepState& step, const core::Layout& boxes,
+                           std::span<const Digest> layouts, transfer::Whereabouts& whereabouts);
   // These two are as StepLists'.
   Steps<CutPtr> CutOf(Tries& tries, StepState& step);
   Steps<CutPtr> CutFor(Tries& tries, StepState& step, Targets pieces);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <list>
+#include <ranges>
 
 #include "core/records/metadata.h"
 #include "sim/staged/user.h"
@@ -213,6 +214,39 @@ TEST_F(DirectoryTest, IsMadeAgainForAReaderThatComesAfterEveryNodeHasRestarted) 
   users_.cluster.Kill(users_.cluster.machines()[4]);
   ExpectToRead(reader_, step, {7, 4000, 2000});
   EXPECT_EQ(reader_.session().tables_read(), 0);
+}
+
+TEST_F(DirectoryTest, ASlowGetBesideADeadNodeLocatesOnlyThePutsThatItReads) {
+  constexpr std::int64_t kRanks = 512;
+  constexpr std::int64_t kRun = 64;
+  TestStep step = MeshStep(kRanks * kRun, DealCells(kRanks * kRun, kRanks, kRun, 1));
+  ASSERT_TRUE(test::Ok(PutAll(step)));
+  users_.cluster.Kill(users_.cluster.machines()[4]);
+  users_.Pass(30s);
+  std::vector<std::int64_t> cells(32 * kRun);
+  std::iota(cells.begin(), cells.end(), 0);
+  ExpectToRead(reader_, step, cells);
+
+  auto alive = users_.cluster.machines() | std::views::filter(&Machine::process);
+  const auto sent_in = [&](Duration duration) {
+    Network& network = users_.world.network();
+    std::uint64_t bytes = 0;
+    for (const Machine& machine : alive) bytes -= network.SentBytes(machine.address);
+    users_.Pass(duration);
+    for (const Machine& machine : alive) bytes += network.SentBytes(machine.address);
+    return bytes;
+  };
+  for (const Machine& machine : alive) machine.loops[1]->Pause();  // It serves the data.
+  users_.Pass(1s);
+  const std::uint64_t idle = sent_in(2s);
+  std::vector pieces{MeshPiece(cells)};
+  const Call<void> get = StartGet(reader_, pieces);
+  const std::uint64_t getting = sent_in(2s);
+  ASSERT_FALSE(get.done());
+  EXPECT_LT(getting, idle + 48 * kRanks);
+  for (const Machine& machine : alive) machine.loops[1]->Resume();
+  EXPECT_TRUE(test::Ok(reader_.Wait(get)));
+  EXPECT_TRUE(pieces[0].memory == pieces[0].Expected(step.shape));
 }
 
 TEST_F(DirectoryTest, ListsThatTheNodesHaveNoRoomForAreReadByTheClients) {
