@@ -8,3 +8,59 @@ Each was written down before its machines were borrowed.
    One machine has not the cores for 24,576 processes. It takes the 224 machines of [the earlier runs](where-the-time-goes.md), and one more to watch.
 2. **Does a model that leaves no core idle lose at most 5% of its wall time, with a call for each of 400 variables, over ten minutes?** [On one machine](busy-model.md) the ranks' cores also do the switch's and the nodes' share of each packet, there is no delay, and there is only one host.
    Eight hosts of eight cores, 24 nodes and two readers' hosts should answer it.
+
+All machines were virtual, and their network is a tunnel that runs on their own cores, with a round trip of 2 ms. Hypervisors withheld up to 60% of some machines' time. Each column is one run.
+
+## A rack is destroyed
+
+**Answer.** Nothing is lost, and every value is right. **The goal is missed:** the worst stall is 10 to 12 s, where the calm one is 3. Readers that catch up cost as much with no fault.
+
+128 nodes of 3 GiB ran on four racks of eight machines, with `--survive rack`. The workload is `mesh-20480.json` with 21 steps of 5.4 GB and a client for each rank. The model never pauses.
+Readers are held from step 3 until step 16 is put, and then catch up beside steps 17 to 20. The leader's rack failed as step 14 began, behind 11 unread steps.
+To cut a rack off, I partitioned it and then cut its power, so that the machines could be used again.
+
+**The limit** is the bare put of about 1.3 s, measured on the second set of machines, times 1.19 for the wider parity: 1.5 s. With three racks left it is 1.7 s or more.
+
+| | e1cc6f5b, no fault | e1cc6f5b, cut off | With lanes and the first fix below, destroyed, on other machines |
+|---|---|---|---|
+| Calm stall, steps 4 to 13: the median; the worst, s | 3.1; 4.3 | 3.0; 4.2 | 2.9; 4.2 |
+| Stalls of steps 14 to 16 | 4.7, 6.4, 3.4 | 6.1, 7.6, 3.8 | 5.1, 11.5, 7.5 |
+| Stalls of steps 17 to 20, beside the readers | 16.6, **30.0**, 10.3, 9.0 | 9.5, 6.9, 7.5, **10.0** | **12.4**, 7.9, 11.3, 10.5 |
+| In those: half of the hosts were done after | 4.9, 16.7, 3.7, 6.4 | 6.4, 5.1, 6.1, 5.7 | 9.1, 6.3, 6.0, 6.6 |
+| 90% of them | 6.0, 19.0, 6.0, 7.2 | 7.4, 6.1, 7.4, 7.6 | 11.2, 7.4, 6.4, 7.5 |
+| One put: the median; the slowest 1% | 1.4; 17.4 | 2.9; 6.2 | 3.9; 7.8 |
+| Its time went to room; storing, with the host's queue; the commit | 46%; 18%; 8% | 7%; 61%; 31% | 5%; 51%; 40% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 29%; 40%; 20%; 11% | 31%; 41%; 17%; 10% | 35%; 40%; 19%; 6% |
+| Staging machines, likewise | 16%; 36%; 11%; 37% | 31%; 35%; 16%; 17% | 29%; 37%; 14%; 20% |
+| A status showed the rack's nodes dead after, s | | 6 | 7 |
+| Racks were covered again after, s | | 170 | 320 |
+| Reading the 18 steps took, s | 92 | 162 | 319 |
+
+In the calm steps a put took 0.9 to 1.1 s, and the slowest 1% 2.3 to 3.2. Machines were idle for 30% to 40% of them, and no disk was busy for over 7% of any phase.
+Beside the readers, **the machines are busy.** A host's 21 readers share its one core and its tunnel with its 107 producers. The last hosts began on time, and are often those that are last in calm steps too.
+
+**Release 0.5.0** has no racks, so each rack was one `--host`, and the leader's was cut off in step 15, on the first machines. Its puts all ended. I stopped it 250 s into the catch-up, with 4 of the 18 steps read, nodes being declared dead beyond the rack, and nothing reported lost.
+It writes no timeline, so stopping it cost me its stalls. By a status every few seconds, its steps took 2 to 8 s before the fault, 6 to 8 just after it, and 10 to 12 beside the readers. Next time, ask `sluice history` first.
+
+### The model waited for the ledger, with 70% of memory free
+
+With no fault, all ranks were refused room in step 18 for 13.6 s, a dozen times each: `the ledger is full; step 4 must be released first`.
+Fast readers were about ten steps ahead of slow ones, so all those steps were open, and their catalogs were back in the ledger. Readers may borrow for that. But only two steps of a backlog may borrow, since the others' catalogs can leave.
+An open step's cannot, and yet it counted as one of the two. So the model waited for the slowest reader.
+
+Open steps no longer count. `Catalogs.OfStepsThatReadersCatchUpOnDoNotStopTheModel` failed before at the first new step. The last run had no wait for room, but neither had the second, so only the test shows the gain.
+Sending open steps' catalogs away was the other option. Their readers would call them back at once, so I did not build it.
+
+### Every reader asked where all 20,480 puts were
+
+In the last run the catch-up crawled: the first step took 130 s. Up to four more nodes at a time were declared dead and came back, and the leader changed. I first blamed the hypervisor, which took 40% to 63% of six staging machines.
+But the nodes' control threads took 30% of a core each, and their data threads 6%. Of 5,248 samples of three control threads, 600 were in the walk over all of a step's listings, 1,000 in finding placements, and 300 or more in encoding plans.
+
+While any node is dead, a get that lasts a second asks again where its puts are, so that it can use repaired fragments. A get against index lists asked for **all** puts that have lists: 20,480, where it needs 40.
+It asked again while any of those had a fragment on a dead node, and after each change of the map. I infer that slow gets made load, the load made deaths, and each death made every reader ask again. Release 0.5.0 has the same code.
+
+A get now names its own puts. In `DirectoryTest.ASlowGetBesideADeadNodeLocatesOnlyThePutsThatItReads`, which reads 32 puts of 512, the nodes send 10 kB for it where they sent 51. **This has not been run between machines.**
+
+### Not traced
+
+With no fault, `protected` was false in 4 of 66 looks of the first run, and in 6 of the last 9 before the fault in the last. The leader changed three times in the first run. Overloaded voters presumably explain both.

@@ -144,3 +144,32 @@ The new build is 7eb30100, which also paces replies, and the old one is ddf0a710
 - A step is 3.7 to 6.2 times the limit, where the aim is 2.
 
 What stands in the way is a typical host's get, which still takes some 18,000 packets for 28 MB. Larger loads for a carrier have not been tried.
+
+## After loads by lanes
+
+Carriers now load a host's gets by lanes of nodes. Does that cut a get's packets at full size? The same 224 machines ran the new build, which is the lanes of a410b873 and a fix to the ledger's loan on top of 5415e0d4, and e1cc6f5b in turn.
+**The limit** was about 2.1 s: the bare put took 1.24, 1.61 and 1.30 s, and the bare get 2.86, 3.32 and 0.85, of which I count the best. Release 0.5.0 was not run. Every value was verified.
+
+| In the order run | New, runs of 2,048 | New, 128 | Old, 2,048 | Old, 128 | New again, 2,048 |
+|---|---|---|---|---|---|
+| Whole step, s | 15.1, 10.9, 7.9, 7.9 | 17.5, 19.8 | 8.6, 9.9, 8.2, 7.7 | 20.2, 12.5 | 7.2, 8.5, 6.4, 7.2 |
+| **Put:** half of the hosts were done after, s | 2.3, 1.9, 2.1, 2.0 | 3.0, 3.1 | 2.3, 3.0, 2.2, 2.4 | 2.6, 2.6 | 2.3, 1.8, 1.5, 1.4 |
+| 90% of them | 2.6, 2.1, 2.3, 2.1 | 3.2, 4.5 | 2.4, 3.0, 2.2, 2.4 | 3.0, 3.1 | 2.7, 2.1, 1.7, 1.6 |
+| The last | 4.6, 3.4, 3.6, 2.7 | 4.5, 5.8 | 3.5, 3.2, 2.7, 2.9 | 4.6, 4.3 | 3.7, 3.2, 3.0, 2.5 |
+| One put: the median; the slowest 1%, s | 0.9; 2.0 | 1.1; 3.1 | 1.1; 2.4 | 1.7; 3.1 | 1.0; 1.8 |
+| Its time went to room; the host's queue; the nodes; the commit | 4%; 55%; 18%; 18% | 4%; 55%; 24%; 11% | 3%; 51%; 13%; 29% | 2%; 61%; 20%; 12% | 4%; 55%; 15%; 21% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 19%; 35%; 18%; 28% | 21%; 36%; 18%; 26% | 18%; 33%; 16%; 33% | 27%; 41%; 20%; 12% | 21%; 38%; 18%; 23% |
+| Staging machines, likewise | 13%; 34%; 20%; 33% | 11%; 31%; 15%; 42% | 12%; 34%; 15%; 40% | 12%; 34%; 17%; 36% | 13%; 37%; 13%; 36% |
+| **Get:** half of the hosts were done after, s | 8.8, 1.9, 1.5, 3.1 | 5.9, 5.4 | 4.8, 6.0, 4.4, 4.2 | 11.0, 6.5 | 1.3, 1.0, 1.5, 1.2 |
+| 90% of them | 9.3, 3.5, 2.5, 3.7 | 7.3, 8.5 | 5.0, 6.3, 4.7, 4.5 | 12.7, 6.9 | 2.4, 1.9, 2.3, 2.0 |
+| The last | 10.6, 7.5, 4.3, 5.2 | 13.0, 14.0 | 5.1, 6.8, 5.5, 4.8 | 15.6, 8.2 | 3.6, 5.4, 3.3, 4.6 |
+| One get: the median; the slowest 1%, s | 2.0; 9.0 | 5.2; 11.8 | 2.9; 6.2 | 5.1; 12.1 | 1.1; 3.0 |
+| Rank hosts, up to the 90% | 23%; 42%; 20%; 15% | 31%; 43%; 19%; 7% | 21%; 34%; 16%; 29% | 26%; 34%; 16%; 25% | 21%; 42%; 16%; 20% |
+| Staging machines, likewise | 11%; 30%; 21%; 38% | 14%; 29%; 16%; 41% | 10%; 32%; 14%; 44% | 11%; 29%; 17%; 43% | 11%; 29%; 15%; 45% |
+| The median of every fourth host: thousands of packets | 28, 10, 6, 14 | 24, 21 | 15, 20, 17, 15 | 36, 21 | 3.2, 2.9, 4.6, 3.3 |
+| Its MB, in and out, where it needs 28 | 84, 47, 44, 61 | 76, 81 | 34, 39, 37, 36 | 51, 39 | 32, 30, 35, 34 |
+
+- **In the last run a typical host's get is at the limit,** with a fifth of the packets. The first run was again the first after the machines had started, and gained much less.
+- **The step gains only 15% even then, because the gets' tail is back:** 1.0 to 3.5 s from the 90% to the last, against 0.2 to 0.8. The last tenth began on time, were idle for 7% of it, and had 30% stolen, where a typical host had 16%. So they are slow machines that are busy.
+- **With runs of 128 nothing is gained, and a host moves about twice the bytes,** as it did in the first run. Gets are marked as stranded there, so I suspect that they are fetched twice. I did not trace it.
+- A step is 3.0 to 4.0 times the limit in the best run, where the goal is 1.5, and 8 to 9 times with runs of 128, where it is 2.

@@ -29,6 +29,7 @@ class Machine:
     def __init__(self, folder: Path) -> None:
         self.name = folder.name
         names, *samples = csv.reader((folder / "samples.csv").read_text().split())
+        samples = [row for row in samples if len(row) == len(names)]  # A kill may cut one short.
         self.samples = dict(zip(names, np.array(samples, dtype=float).T, strict=True))
         lines = [line for file in folder.glob("spans.csv") for line in file.read_text().split()]
         self.spans = [
