@@ -131,5 +131,5 @@ Twice SST's best would be 0.5 ms a step, which is one small put of a lone rank. 
 
 ## The price of small puts
 
-Drafts and bundles fit a step's price. Small blocking puts are mirrored one by one, and steps are priced by the puts so far, [also under a quota](bugs/steps_declared_ahead_pass_quota.md).
-A step whose puts alone take more than its cap [passes it](bugs/tiny_puts_pass_quota.md), and only restriping would cure that. `puts_per_rank` is still needed where [only a late rank makes small puts](bugs/late_ranks_tiny_puts_get_too_large.md), after the others have filled memory.
+Drafts and bundles fit a step's price. Small blocking puts are mirrored one by one, and steps are priced by the puts so far. Steps that were admitted before those [can pass a quota](bugs/steps_declared_ahead_pass_quota.md).
+A step whose puts alone take more than its cap [passes it](bugs/tiny_puts_pass_quota.md), and only restriping would cure that. `puts_per_rank` is needed for both, and where [only a late rank makes small puts](bugs/late_ranks_tiny_puts_get_too_large.md), after the others have filled memory.

@@ -19,6 +19,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [equal-bytes-cut.patch](equal-bytes-cut.patch) | `e1cc6f5` | [racks](../racks.md) |
 | [evict-after-15-s.patch](evict-after-15-s.patch) | `768703e` | [eviction-debt](../eviction-debt.md) |
 | [evict-least-recently-used.patch](evict-least-recently-used.patch) | `0fc8624` | [admission-and-spill](../admission-and-spill.md) |
+| [later-steps-keep-to-caps.patch](later-steps-keep-to-caps.patch) | `94143fa` | [steps_declared_ahead_pass_quota](../bugs/steps_declared_ahead_pass_quota.md) |
 | [packing/choice-switches.patch](packing/choice-switches.patch) | `59448f2` | [packing](../packing.md) |
 | [packing/core-waits.patch](packing/core-waits.patch) | `a4a1d6c` | [two-slowdowns](../two-slowdowns.md) |
 | [packing/missed-goals-switches.patch](packing/missed-goals-switches.patch) | `bee9dd3` | [missed-goals](../missed-goals.md) |

@@ -9,7 +9,7 @@
 **Fix.** **Still open.** Such a step cannot fit its cap, so its puts must pass the cap, wait for good or be refused.
 Refusing [was tried](quota_ends_admitted_step.md), and ended models that 0.4.0 finishes. Pricing every step for such
 puts would refuse those that are put whole. Declaring `puts_per_rank` gives the true price, and so only a refusal.
-A cap that holds one such step [is kept](steps_declared_ahead_pass_quota.md).
+A cap that holds one such step [can be passed too](steps_declared_ahead_pass_quota.md).
 The same puts in a draft [share their stripes](../batches-in-the-ledger.md), and keep to the cap.
 
 **Test.** `test_tiny_puts_pass_quota`.

@@ -63,8 +63,7 @@ They keep their puts, and `status` shows them as `waiting` until it is their tur
 goes before any stream's second, and otherwise the oldest goes first. A put that would take its step past all of memory
 fails with `too_large`. If only its stream's later steps are in the way, it gets `backpressure`.
 
-Likewise if it has grown past a cap: later steps under that cap give their room back, and are priced anew by the puts so far.
-A step in a floor, or one that readers need, is finished even if undeclared puts of a few KiB take it past its quota. A running stream's floor
+A step that has room is finished even if undeclared puts of a few KiB take it past its quota. A running stream's floor
 may pass the cap too, if a join or a drain has narrowed its stripes since the quota accepted a step of that size.
 
 A quota's cap on memory also counts what the ledger

@@ -59,12 +59,6 @@ std::vector<Yield> StepsThatYieldTo(State& state, const Stream& stream, Step ste
   return yields;
 }
 
-void Take(State& state, const Yield& yield) {
-  yield.staged->room.paused = LosesAll(yield) && !yield.staged->contents.puts.empty();
-  SetReservation(state, *yield.staged, yield.reservation);
-  state.changes->room = true;
-}
-
 }  // namespace
 
 bool Reclaim(State& state, const Stream& stream, Step step, const std::function<bool()>& fits) {
@@ -93,23 +87,12 @@ bool TakePromises(State& state, const Stream& stream, Step step, Margins margins
   if (too_few(steps.size())) return false;
   const auto counts = std::views::iota(std::size_t{0}, steps.size() + 1);
   const std::size_t enough = *std::ranges::partition_point(counts, too_few);
-  for (const Yield& yield : std::span(steps).first(enough)) Take(state, yield);
-  return true;
-}
-
-void KeepToCaps(State& state, const StagedStep& staged) {
-  if (!Outgrown(staged)) return;
-  for (const auto& [pattern, quota] : state.quotas) {
-    if (!quota.memory_bytes || !Matches(pattern, staged.stream)) continue;
-    std::uint64_t over = Excess(HeldUnder(state, pattern), *quota.memory_bytes);
-    if (over == 0) continue;
-    for (const Yield& yield : StepsThatYield(state, /*to_newcomer=*/false, Margins::kStay)) {
-      const std::uint64_t promised = yield.staged->room.promised_bytes;
-      if (over == 0 || promised == 0 || !Matches(pattern, yield.staged->stream)) continue;
-      over = Excess(over, promised);
-      Take(state, yield);
-    }
+  for (const auto& [staged, reservation] : std::span(steps).first(enough)) {
+    staged->room.paused = !reservation && !staged->contents.puts.empty();
+    SetReservation(state, *staged, reservation);
+    state.changes->room = true;
   }
+  return true;
 }
 
 std::vector<Yield> StepsThatYield(State& state, bool to_newcomer, Margins margins) {

@@ -23,10 +23,6 @@ namespace sluice::core {
 // Margins yield only to a needed step in the floor of a stream that has begun.
 [[nodiscard]] bool MayTakeMargins(const State& state, const Stream& stream, Step step);
 
-// After a put. If its step has outgrown its price and a cap no longer holds all that is promised,
-// later steps under that cap lose their promises. They are priced anew, by the puts so far.
-void KeepToCaps(State& state, const StagedStep& staged);
-
 struct Yield {
   StagedStep* staged = nullptr;
   std::optional<std::uint64_t> reservation{};  // What it keeps.

@@ -4,7 +4,6 @@
 #include <boost/container/flat_set.hpp>
 
 #include "core/budget/pools.h"
-#include "core/budget/reclaim.h"
 #include "core/rules/put_rules.h"
 #include "core/steps/overlaps.h"
 #include "core/steps/series.h"
@@ -187,9 +186,6 @@ Status Apply(StreamContext& context, CommitBatch& batch) {
   BatchJudge judge(context, batch);
   for (Member& member : batch.members) judge.Take(member);
   judge.Finish();
-  // Only now, since a pause would refuse the rest of its puts.
-  const StagedStep* staged = context.state.FindLive(context.stream, batch.step);
-  if (staged != nullptr && !staged->complete()) KeepToCaps(context.state, *staged);
   return {};
 }
 

@@ -10,7 +10,6 @@
 #include "core/budget/metadata_room.h"
 #include "core/budget/pools.h"
 #include "core/budget/reckoning.h"
-#include "core/budget/reclaim.h"
 #include "core/catalogs/catalog_rules.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/domains.h"
@@ -502,7 +501,6 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
     ReckonStep(state, staged);
   }
   Wake(state, staged);
-  if (!completes && batched == nullptr) KeepToCaps(state, staged);
   if (!*repeat) held = {static_cast<std::uint32_t>(staged.contents.puts.size() - 1)};
   NoteRunHas(state, staged, putter.run, PartOf(staged, commit, held, part.puts()));
   staged.authors.newest_open = std::max(staged.authors.newest_open, putter.opened_at);

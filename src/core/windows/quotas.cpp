@@ -100,10 +100,6 @@ std::optional<std::pair<std::string_view, std::int64_t>> MemoryCapOf(const State
   return lowest;
 }
 
-std::uint64_t HeldUnder(const State& state, std::string_view pattern) {
-  return SumOver(state, pattern, [&](const StagedStep& staged) { return HeldBy(state, staged); });
-}
-
 std::uint64_t BorrowedForRecords(const State& state, std::string_view pattern) {
   if (state.backlog_loan_bytes == 0) return 0;
   const std::uint64_t settled = SumOver(
@@ -114,9 +110,11 @@ std::uint64_t BorrowedForRecords(const State& state, std::string_view pattern) {
 std::vector<QuotaStatus> StatusOfQuotas(const State& state) {
   std::vector<QuotaStatus> quotas;
   for (const auto& [pattern, quota] : state.quotas) {
-    quotas.push_back({pattern, quota,
-                      HeldUnder(state, pattern) + BorrowedForRecords(state, pattern),
-                      SumOver(state, pattern, FlashTakenBy)});
+    quotas.push_back(
+        {pattern, quota,
+         SumOver(state, pattern, [&](const StagedStep& staged) { return HeldBy(state, staged); }) +
+             BorrowedForRecords(state, pattern),
+         SumOver(state, pattern, FlashTakenBy)});
   }
   return quotas;
 }

@@ -17,8 +17,6 @@ namespace sluice::core {
 // The lowest cap on the stream's memory, with its pattern.
 [[nodiscard]] std::optional<std::pair<std::string_view, std::int64_t>> MemoryCapOf(
     const State& state, std::string_view stream);
-// What these streams' steps have in memory, or are promised.
-[[nodiscard]] std::uint64_t HeldUnder(const State& state, std::string_view pattern);
 // These streams' part of the backlogs' loan, on all nodes together. See budget/backlog_loan.h.
 [[nodiscard]] std::uint64_t BorrowedForRecords(const State& state, std::string_view pattern);
 [[nodiscard]] std::vector<QuotaStatus> StatusOfQuotas(const State& state);

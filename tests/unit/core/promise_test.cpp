@@ -95,37 +95,6 @@ TEST(Promise, ALateRankFinishesAStepOfSmallPuts) {
   EXPECT_TRUE(Fits(rig));
 }
 
-// Ranks make 300 small puts each, in any order, to steps that were admitted before any put showed
-// that. The reader releases a step only when no rank can go on.
-TEST(Promise, SmallPutsKeepToACapThatHoldsAStepOfThem) {
-  constexpr std::uint64_t kPuts = 300;
-  constexpr Step kSteps = 6;
-  for (std::uint64_t seed = 0; seed < 12; ++seed) {
-    SCOPED_TRACE(seed);
-    sim::Rng rng(seed);
-    const Rank count = rng.OneOf({1U, 2U, 4U});
-    const std::uint64_t piece = rng.OneOf<std::uint64_t>({160, 1000, kTiny});
-    const std::uint64_t cost = count * kPuts * 2 * StoredBytes(piece);
-    const std::uint64_t cap = cost * rng.OneOf({11U, 15U, 27U, 41U}) / 10;
-    const Declaration declaration = Patient(count * kPuts * piece, count);
-    Rig rig({.nodes = 5});
-    ASSERT_FALSE(rig.Apply(core::SetQuota{"sst", {.memory_bytes = cap}}).error);
-    for (Step step = 0; step < kSteps; ++step) rig.Apply("sst", DeclareOf(step, declaration));
-    std::vector<Producer> ranks = Ranks("sst", declaration, piece);
-    for (Step read = 0; read < kSteps; ++read) {
-      for (Producer& rank : ranks) {
-        if (rng.OneOf({true, false})) rank.PutUntil(rig, kSteps);
-      }
-      RunUntil(rig, ranks, kSteps);
-      std::uint64_t stored = 0;
-      for (const core::Node& node : rig.state().nodes) stored += node.stored_bytes;
-      ASSERT_LE(stored, cap);
-      ASSERT_TRUE(rig.Find("sst", read)->complete());
-      rig.Apply("sst", core::Release{read, AnalystOf()});
-    }
-  }
-}
-
 TEST(Promise, AlsoIfItAloneMakesSmallPuts) {
   Rig rig({.nodes = 24, .memory_bytes = 8 * kMiB});
   std::vector<Producer> ranks = Ranks("sst", Patient(60 * kMiB, 2), kGiB);
