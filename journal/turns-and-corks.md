@@ -84,3 +84,8 @@ All three systems were slower than [for 0.4.0](figures-of-0.4.0.md#the-peers), a
 | With Blosc's zstd | 444, 470, 419 | 509, 540, 486 | 292; 356 |
 | SST, whose first figure was not captured | 42, 39 | 588, 574 | 33; 526 |
 | With Blosc's lz4 | 149, 142, 133 | 405, 444, 427 | 106; 372 |
+
+## Review
+
+A second reading found no read that starves and no lost wake-up. A turn serves at least one read unless the link or the pace holds it, and then sets a timer.
+A socket that stays corked is always on the loop's list to flush. `OutletTest` now pins the sizes of turns, and repair's places in them.
