@@ -53,3 +53,5 @@ The other two are not traced, and have no test:
 |---|---|
 | 24118 | A step that needed at most 24.9 MB waited, though 25.2 were free |
 | 25605 | A new stream's first step, of 14 MiB, waited beside an abandoned step of 51 MiB, though 35 MiB were free |
+
+Of 2,000 more, from 900000, one failed, also on e1cc6f5b, and is untraced. In 901610, during a drain, a node has 31.8 MB of fragments and 4.9 MB of records: 1.5 MB more than its memory and the ledger's overdraft allow.
