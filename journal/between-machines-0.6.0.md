@@ -64,3 +64,38 @@ A get now names its own puts. In `DirectoryTest.ASlowGetBesideADeadNodeLocatesOn
 ### Not traced
 
 With no fault, `protected` was false in 4 of 66 looks of the first run, and in 6 of the last 9 before the fault in the last. The leader changed three times in the first run. Overloaded voters presumably explain both.
+
+## What output costs a busy model
+
+**Answer. The goal of 5% is missed: the model loses 17%, and its typical host 21%.** No step waited for room, and every value was right.
+
+[cost_between_hosts.py](../bench/cost_between_hosts.py) ran a 64th of the target: 64 ranks on eight hosts of eight cores, with links capped at 3,125 Mbit/s, and 24 nodes of 4 GB at 781.
+So a rank has its full 492 MB a step, in 400 calls to a draft with buffers, and its full share of the links and of memory. Fields packed 2.6 times. A host's ranks meet every 10 ms, and all hosts every second.
+**The MTU was 60,000, and not 2,044.** At a small one this tunnel carries a few hundred Mbit/s for a whole core, so the large one stands in for a card that cuts packets. The readers' links were not capped.
+The build is that of the last column above.
+
+**The limit** is the CPU time that output needs of cores that are never idle. Packing takes about 0.4 s of a rank's core on the development machine, and sending took 0.6 s here. That is 4% of 25 s, and the tunnel takes about 2% more. So this network cannot show 5%.
+
+| In the order run, after a first step | Ten minutes | 0.5.0, with started puts | Meeting every 500 ms | Every 10 ms |
+|---|---|---|---|---|
+| Variables; steps with output; without | 400; 15; 4 | 160; 2; 2 | 160; 2; 2 | 160; 2; 2 |
+| The median host's step without output, s | 23.5 to 25.1 | 10.6, 10.8 | 11.8, 11.2 | 10.1, 10.5 |
+| With output | 27.3 to 31.1 | 12.5, 12.4 | 13.0, 12.4 | 12.2, 12.7 |
+| **Their ratio** | **1.21** | 1.16 | 1.10 | 1.21 |
+| The whole model's step without output, s | 29.0 to 34.5 | 13.6, 13.3 | 13.2, 13.4 | 12.7, 12.3 |
+| With output | 35.7 to 39.9 | 15.8, 15.5 | 14.7, 15.3 | 14.8, 15.1 |
+| **Their ratio** | **1.17** | 1.16 | 1.13 | 1.19 |
+| The slowest rank's calls, as a share of the median host's step | 4.5% | 4.0% | 4.0% | 4.3% |
+| Its wait for the save at the end | 1.9% | 0 | 0.3% | 0.8% |
+| A rank's other threads | 2.6% | 2.3% | 2.0% | 2.4% |
+
+I stopped the long run after its 16th step had been read. The whole model waits every second for its slowest host, so its period was 32 s and not 25, which flatters its ratio.
+Model hosts spent 94% of the time in programs and 4% in the kernel, and had 2% stolen. Staging machines were idle for 67%.
+
+- **About half of the loss comes from meeting.** With rare meetings it is 10%. The sending thread is nicer than the model, so the slowest rank's save took 18 to 38 s, where the links need 6. Each rank is interrupted at other moments all through the period, and its host waits each time.
+  Not tried: sending at the model's priority, so that a host's ranks are interrupted in the same few seconds.
+- **Release 0.5.0 is no worse, and may be better.** Two steps cannot tell 1.16 from 1.21. Its calls were started puts, and the new build's a draft.
+- A draft sealed after the computing lets readers begin only then, a period after the output.
+
+A first try, with e1cc6f5b on other machines, took 31.0 to 34.4 s for six steps, and 30.0 and 25.9 without output. Then a hypervisor took 28% of one host, and steps took 56 and 48 s. The benchmark's readers gave up after their default minute.
+They now wait, and it reports the median host too.
