@@ -66,4 +66,6 @@ the export. So any fix must act at the rewind, or use a third party:
 | The model says where it goes on | It works today. An imported step cannot be put again without a rewind, and that tells the consumers |
 | An archive remembers the rewind | It works today for its own rows, if it saw the rewind |
 
+A third reader, also a model, found no gap in that argument. It needs only that the new cluster sees nothing but the folder, so it does not cover an import while the old cluster still runs and could be asked.
+
 What the import gives is a state that the stream really had, as any backup does. The manual keeps its sentence.

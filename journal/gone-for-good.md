@@ -58,6 +58,8 @@ Clusters of 7 to 9 unoptimised nodes ran on a busy machine, in network namespace
 | Consent twice, a second loss before the rewind, two racks of four, a reboot of all with steps on flash | Every whole step that was read was right, and came after the news |
 | Export, and import into a new cluster | `Next` told, but an observer or an open by number did not. [Now all do](bugs/import_drops_doubt.md) |
 | A running writer and reader | Of 51 waiting steps the reader lost just the 7 that the command named |
+| Three voters or two other nodes are given up, and at once they wake, or the rest reboot, or all do | Those that woke exited, and the consent outlasted each reboot. Those that started again joined as new nodes, which `cluster.json` does not list. Puts and gets worked |
+| 480 connects of 0.19 to 0.6 s, 16 at a time, with four of seven nodes paused; a wrong key; 40 commands on a host that stalls | No crash, hang or leaked descriptor. With 0.5 s, 85 of 96 connected, and with 0.6 s, which calls nodes in turn, 63. Each command named the wrong key, after 0.9 to 14 s. All 40 succeeded. Long round trips were not tried |
 | Three workers of one group | **Only the first was told.** Now each is, before it takes a step. Failing afterwards, as an open by number does, would use up a delivery |
 
 From consent to the first put took 3.6 s where the hosts refused connections, and 6.4 to 10.1 s in five runs where they were silent. So the goal of 10 s is

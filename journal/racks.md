@@ -83,6 +83,19 @@ Median stalls in ms, of three runs on a quiet machine with 32 cores. `ocean`, `l
 A later series on capped links had no quiet machine, and cannot settle 3%. By medians, racks took 1.00 and 1.04 of the time for puts of 2 MiB (three pairs; one and eight ranks to a client). For 256 KiB they took 1.14 and 1.12
 in those pairs, and 1.10 and 1.03 in five more, where runs of one setting differed by a fifth and more.
 
+A quiet machine then ran `bench/faults.py --calm 256 2048` eight times with `--data-fragments 3` and eight with `--survive rack`, each first in half of the pairs. These are the
+medians and ranges of the runs' median stalls, in ms. Every value was read back right.
+
+| A put, and ranks to a client | Hosts only | `--survive rack` | Ratio |
+|---|--:|--:|--:|
+| 256 KiB, 1 | 19.9 (16.9 to 20.3) | 20.1 (17.5 to 20.3) | 1.01 |
+| 256 KiB, 8 | 20.1 (19.6 to 20.3) | 20.0 (19.7 to 20.2) | 1.00 |
+| 2 MiB, 1 | 100.3 (94.8 to 103.6) | 100.7 (96.2 to 105.6) | 1.00 |
+| 2 MiB, 8 | 100.4 (98.8 to 112.2) | 102.1 (100.3 to 108.7) | 1.02 |
+
+So the goal of 1.03 is met by medians. In the first row a run takes either about 17 ms or about 20, for a reason that was not traced. Three runs without racks were quick and one with,
+so its ratio of means is 1.045, and the median of its pairs' ratios 1.01. The other rows' means give 1.00 to 1.01.
+
 ## 16+2 is not the default
 
 On 19 hosts or more it takes the same memory as 8+1, and survives two hosts. It was to be the default if it cost under 5% of the stall.

@@ -78,6 +78,10 @@ Notes suffice where a reader takes whole stripes. But a get of a mirror, or a th
 in the last row only luck prevented it. Each such release would have to wait for a disk or a second holder, which is the first try's wait again, on just the small steps that gain most. Sending each get's note to a second
 holder moves that wait into the get. Notes must also follow fragments through repair, and outlast a restart. So nothing was built, and no real processes were run.
 
+A second reader, a model, checked this by reading and agrees that notes cannot spare every release a wait, since the one holder that served a get may reboot with the voters. But the trial does not show
+that the fix is unsafe: it left out the wait that the design has for such releases, so the ten steps show that the wait is needed. The third row also shows a narrower rule that nobody has tried, which keeps only striped
+steps and makes only a thin reader's release wait. So this is a judgement of cost, and no proof that nothing can work.
+
 The gain would be small in any case. With three of nine hosts gone, no stripe of 8+1 is left. So this is one of [the manual's limits](../../docs/recovery.md#salvage).
 
 **Test.** `test_k07_reboot_drops_surviving_steps` in tests/bugs/recovery asked that some step stay readable. It now asks that each is reported lost.

@@ -19,6 +19,11 @@ Nothing tells damage from a copy that has paused, and nothing needs to, since se
 still counts as absent, so it is never deleted, and is read again after a quarter of the time that it has been so, or a minute at most. A damaged one thus stays on the
 device until the next start.
 
+On three real nodes, 114 to 147 files were left two fifths filled for over 13 s, from the front or from the back, once with half of their steps released meanwhile. None was deleted or
+replaced, none of 63 steps tried was called durable and failed its get, and all steps returned, also after a restart. [A restart during the copy](starting_node_deletes_half_copied_file.md) still loses some.
+And a damaged file that was copied back twice stayed hidden: its records were discarded during the second copy, which then had as many sound bytes as the first, and so seemed to bring nothing.
+A discard now forgets that count.
+
 | Option | Why not |
 |---|---|
 | Call a vanished file unreadable, and never lost | Readers of files that were really deleted would wait for ever |

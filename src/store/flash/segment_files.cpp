@@ -324,6 +324,7 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
   }
   if (proofs >= 2) {
     ++signs_of_loss_;
+    unfilled_.erase(files_.at(copies.segment).name);  // A new copy of the file may have begun.
     index_.DiscardFromFlash(id, copies.segment);
   } else if (!copies.unreadable) {
     ++signs_of_loss_;

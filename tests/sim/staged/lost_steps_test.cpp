@@ -192,6 +192,25 @@ TEST_P(MovedFilesTest, ADamagedRecordDoesNotHideTheOthers) {
   ExpectProtected(evicted);
 }
 
+TEST_P(MovedFilesTest, DamagedOnesMayBeCopiedBackTwice) {
+  const Steps evicted = MoveAway(10s);
+  for (auto& [name, contents] : moved_.at(3).files()) contents.at(2 * kBlockBytes) ^= std::byte{1};
+  for (auto& [name, contents] : moved_.at(4).files()) {
+    contents.at(contents.size() - 2 * kBlockBytes) ^= std::byte{1};
+  }
+  for (const bool only_length : {false, true, false}) {
+    for (auto& [node, flash] : moved_) {
+      for (const auto& [name, contents] : flash.files()) {
+        auto& copy = machine(node).disk.flash.files()[name] = contents;
+        if (only_length) std::ranges::fill(copy, std::byte{0});
+      }
+    }
+    for (const Step step : evicted) std::ignore = Read(step);
+    world().RunFor(30s);
+  }
+  ExpectProtected(evicted);
+}
+
 TEST_P(MovedFilesTest, TheyGoWithTheirSteps) {
   MoveAwayAndBack(30s);
   user().Administer("s", wire::Rewind{0});
