@@ -57,6 +57,18 @@ std::string NameSteps(const ClusterStatus& status, const auto& wanted) {
   return streams.empty() ? "none" : fmt::to_string(fmt::join(streams, "; "));
 }
 
+// A node that has restarted without a quorum counts as absent, though it may hold all that it had.
+std::vector<NodeId> UncheckedNodes(const ClusterStatus& status) {
+  std::vector<NodeId> unchecked;
+  for (const NodeStatus& node : status.nodes) {
+    const auto needs_it = [&](const BufferStatus& step) {
+      return IsAtStake(step) && std::ranges::count(step.absent_nodes, node.id) > 0;
+    };
+    if (node.up && std::ranges::any_of(status.buffers, needs_it)) unchecked.push_back(node.id);
+  }
+  return unchecked;
+}
+
 // What going on without the silent nodes costs, by the status from before.
 std::string Cost(const ClusterStatus& status) {
   const auto is_dropped = [&](const BufferStatus& step) {
@@ -67,6 +79,12 @@ std::string Cost(const ClusterStatus& status) {
   };
   std::string text = fmt::format("Steps lost, wholly or in part: {}\n", NameSteps(status, is_lost));
   if (status.has_quorum) return text;
+  if (const std::vector<NodeId> unchecked = UncheckedNodes(status); !unchecked.empty()) {
+    text += fmt::format(
+        "That is the worst case, since nothing on {} has been checked yet. Try to read those steps "
+        "before you discard them\n",
+        launch::NameNodes(unchecked));
+  }
   return text + fmt::format(
                     "Steps kept, but in doubt, since the lost voters may have released, aborted or "
                     "rewound them: {}\nLater steps and newer streams, which only those voters "

@@ -46,6 +46,25 @@ def test_most_voters_are_gone_for_good(lab: Lab) -> None:
     cluster.await_protected(4)
 
 
+def test_steps_of_a_restarted_survivor_are_not_written_off(lab: Lab) -> None:
+    cluster = lab.nodes(3, init=["--data-fragments", 1, "--parity", 2])
+    cluster.start_all()
+    cluster.put(0, b"kept")
+    cluster.await_protected()
+    cluster.wipe(0)
+    # This waits for both disks that are left, so the survivor has applied the put.
+    cluster.sluice("subscribe", "s", "late").must()
+    cluster.wipe(1)
+    cluster.await_status(lambda now: not now["quorum"])
+    cluster.kill(2)
+    cluster.start(2)
+    cluster.await_status(lambda now: now["nodes"][2]["up"])
+
+    expect("nothing on node 2 has been checked" in advised_nodes(cluster)[1], "it is called lost")
+    cluster.sluice("recover", "--accept-loss", "--gone", "0,1").must()
+    assert cluster.steps() == [0]
+
+
 def test_more_hosts_are_gone_than_the_parity_covers(lab: Lab) -> None:
     cluster = lab.nodes(7)
     cluster.start_all()
