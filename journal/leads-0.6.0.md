@@ -44,6 +44,24 @@ checked as before.
 A handle from before the voters were given up releases nothing, since its step's number may by now be another's. Its reader then hears of the doubt, and gets the step
 again. The checker expected that, but also counted the release as made. It now counts only releases of later handles.
 
+### A second reading of those changes to the checker
+
+| Change | Verdict |
+|---|---|
+| An open by number may get `aborted` after the leader's abort | It stands. The rank must still have released the step, given it up or been retired |
+| A subscriber need not hear of an abort from before it joined | It was too wide. It also excused a group that held the step, if the abort came before the answer to its `subscribe`, and one for which every step waits. Both must be told again |
+| A release by an older handle is not counted | It stands. The step is still due to that reader, and must come after the news |
+
+The manual had lost its one sentence on the leader's abort, and said that lateness deletes nothing. It has the rule again.
+
+Seed 65100265 with `--racks` called a repair stuck that was under way. Six racks were lost in turn, each as soon as the last was repaired, and the check came 100 s after the
+first and 7 s after the last. A full ledger had room for one of ten catalogs at a time, for 2 s each, so every repair took some 20 s. The check now comes no sooner than 50 s
+after such a loss. No repair has more than 100 s, as before, and that seed's ends after 20 s with all steps still held.
+
+On real processes, 240 random histories mixed dropped drafts, failed started puts, repeats in other cuts, conflicts, rewinds, new writers and lost steps. 100 of them sealed,
+and none left a hole that its caller had not been told of. A lone survivor went on, ignored an older handle's release, kept a retirement, and came through a reboot.
+But if it had restarted without a quorum, `sluice recover` listed steps as lost that it then kept whole. Such a node's memory is unchecked, and the command now says so.
+
 ## From 6,000 new seeds of the search for needless waits
 
 Of seeds 20000 to 25999, three failed. In 20802 a reader kept two steps open behind a full ledger, and the put's refusal did not advise `open_steps`. It now does.

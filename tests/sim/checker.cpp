@@ -300,7 +300,11 @@ void Checker::Advance(const core::State& state) {
     if (!steps_.contains(name) && !staged.complete() && IsAborted(state, staged) &&
         !history_.steps.at(name).aborting) {
       report_.Count("reached: the leader aborts a step", staged.Name());
-      history_.steps.at(name).aborted_unasked = true;
+      StepHistory& step = history_.steps.at(name);
+      step.aborted_unasked = true;
+      for (const core::GroupProgress& group : staged.holders.groups) {
+        if (!group.released.full()) step.owed_that_news.insert(group.subscriber);
+      }
     }
   }
   index_ = state.index;

@@ -59,6 +59,7 @@ struct StepHistory {
   bool aborting = false;                          // The operator has asked, whatever the answer.
   std::optional<Instant> aborted_at;              // When that was acknowledged.
   bool aborted_unasked = false;  // By the leader: it was overdue, and no group had to have it.
+  std::set<std::string> owed_that_news;  // Subscribers that held it then, and have not left since.
   bool reported_incomplete = false;
   bool reported_lost = false;  // A get or a repeated put returned kDataLost.
 };

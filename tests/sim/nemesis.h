@@ -75,6 +75,7 @@ class Nemesis {
   Script FinishDrain(const Machine& leaving);
 
   Script WithStepsHeld(Script fault);
+  void EndHoldAfter(Duration wait, const io::Lifetime& hold);
   Script Destroy(Script loss);
   Script LoseDisk();
   Script CorruptFlash();
@@ -155,6 +156,7 @@ class Nemesis {
 
   std::optional<Instant> power_cut_at_;  // While it lasts.
   Duration without_power_{};             // In earlier cuts.
+  Instant struck_while_protected_at_{};  // By the loss of a rack, so with no repair left to do.
   std::size_t active_ = 0;
   std::size_t restarting_ = 0;
   bool destroying_ = false;

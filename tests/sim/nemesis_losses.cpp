@@ -6,6 +6,8 @@ namespace sluice::sim {
 namespace {
 
 constexpr Duration kLongestHold = 100s;
+// One loss of a rack may follow another as soon as that is repaired, and so come late in a hold.
+constexpr Duration kLeastTimeForRepair = 50s;
 
 }  // namespace
 
@@ -17,15 +19,21 @@ Script Nemesis::WithStepsHeld(Script fault) {
   report_.Count("fault: readers stop releasing");
   history_.holding = true;
   const io::Lifetime hold;
-  loop_.After(kLongestHold, hold.Guard([this] {
-    report_.Count("reached: repair waits for releases");
-    checker_.CheckRepairIsStarved();
-    history_.holding = false;
-  }));
+  EndHoldAfter(kLongestHold, hold);
   co_await AWhile();
   co_await fault;
   history_.holding = false;
   co_return {};
+}
+
+void Nemesis::EndHoldAfter(Duration wait, const io::Lifetime& hold) {
+  loop_.After(wait, hold.Guard([this, &hold] {
+    const Duration left = struck_while_protected_at_ + kLeastTimeForRepair - loop_.Now();
+    if (left > 0s) return EndHoldAfter(left, hold);
+    report_.Count("reached: repair waits for releases");
+    checker_.CheckRepairIsStarved();
+    history_.holding = false;
+  }));
 }
 
 Script Nemesis::Destroy(Script loss) {

@@ -33,6 +33,7 @@ Script Nemesis::LoseRack() {
   co_await operator_.AwaitStatus("protection", is_protected);
   if (!seen.is_rack_protected) report_.Count("reached: only hosts are covered");
   const Victims victims = WorstCovered(seen);
+  struck_while_protected_at_ = loop_.Now();
   const DiskLoss loss = rng_.OneOf({DiskLoss::kWhole, DiskLoss::kMemory});
   for (Machine* machine : victims) Spoil(*machine, loss, cluster_.BlankDisk());
   if (rng_.Percent(50))

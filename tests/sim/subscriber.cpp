@@ -67,10 +67,11 @@ Script Subscriber::Subscribe() {
   stage().report.Require(standing_ != Standing::kMember || *first == first_,
                          "a subscription from step {} begins at {} now: {}", first_, *first,
                          Doing());
-  if (standing_ == Standing::kJoining && !is_awaited_) next_ = *first;
-  if (standing_ == Standing::kJoining) {
+  if (standing_ == Standing::kJoining && !is_awaited_) {
+    next_ = *first;
     for (const auto& [name, step] : history().steps) {
-      if (step.aborted_unasked) aborted_before_.insert(name);
+      if (step.aborted_unasked && !step.owed_that_news.contains(address()))
+        aborted_before_.insert(name);
     }
   }
   stage().report.Count("reached: subscribed", address());
@@ -92,6 +93,7 @@ Script Subscriber::Leave() {
   };
   const Status left = co_await caller().Insist<void>("unsubscribe", leave);
   if (history().losses_accepted == 0) caller().Expect(left);
+  for (auto& [name, step] : history().steps) step.owed_that_news.erase(address());
   stage().report.Count("reached: unsubscribed", address());
   is_awaited_ = is_awaited_ && terms_.every == 1 && !may_have_skipped_;
   standing_ = Standing::kOutside;
