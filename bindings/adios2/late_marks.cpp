@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <limits>
 #include <ranges>
 
 #include "base/checksum.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr std::size_t kMostPeriods = 6;
 // This leaves a double its sign, its exponent and four bits.
 constexpr int kDroppedBits = 48;
+constexpr std::size_t kHeadBytes = core::Mark::kMaxBytes;
 
 long double BoundOf(std::uint16_t top) {
   return std::bit_cast<double>(std::uint64_t{top} << kDroppedBits);
@@ -38,7 +40,51 @@ std::uint32_t HashOfName(std::string_view name) {
 // It sorts before the name of every variable.
 std::string NameOfCrowd(std::size_t number) { return '\0' + std::to_string(number); }
 
+// Whether some rounding could have changed it into a value of that range.
+bool MayHaveBeenRounded(long double mark, const std::array<std::uint16_t, 2>& range) {
+  if (mark == 0 || !std::isfinite(mark)) return false;
+  const long double reach = std::abs(mark) / 2 + std::numeric_limits<float>::min();
+  return mark + reach >= BoundOf(range[0]) && reach - mark >= BoundOf(range[1]);
+}
+
 }  // namespace
+
+LateMarks::Summary LateMarks::SummaryOf(const Period& period) {
+  Summary summary{period.first};
+  static_assert(summary.ranges.size() == packing::kMarkAttributes.size());
+  for (std::size_t kind = 0; kind < summary.ranges.size(); ++kind) {
+    if (FindAttribute(period.rounding.marks, packing::kMarkAttributes[kind]) == nullptr)
+      summary.ranges[kind] = period.range;
+  }
+  return summary;
+}
+
+void LateMarks::Include(std::optional<Summary>& into, const Summary& more) {
+  if (!into) into = more;
+  into->first = std::min(into->first, more.first);
+  for (std::size_t kind = 0; kind < more.ranges.size(); ++kind) {
+    const auto& other = more.ranges[kind];
+    auto& range = into->ranges[kind];
+    if (!other) continue;
+    if (!range) range = other;
+    for (std::size_t end = 0; end < range->size(); ++end) {
+      (*range)[end] = std::ranges::min((*range)[end], (*other)[end], {}, BoundOf);
+    }
+  }
+}
+
+Bytes LateMarks::NoteWith(const Variables& variables) const {
+  std::optional<Summary> all = forgotten_;
+  for (const Rounded& rounded : std::views::values(variables)) {
+    for (const Period& period : rounded.periods) Include(all, SummaryOf(period));
+  }
+  if (!all) return {};
+  Bytes note = Encode(Head{*all, digest_});
+  note.insert(note.begin(), static_cast<std::byte>(note.size()));
+  note.resize(kHeadBytes);
+  std::ranges::copy(Encode(std::pair(forgotten_, variables)), std::back_inserter(note));
+  return note;
+}
 
 Step LateMarks::ForgetFrom(Variables& variables, Step first) {
   Step end = 0;
@@ -51,27 +97,46 @@ Step LateMarks::ForgetFrom(Variables& variables, Step first) {
 }
 
 void LateMarks::Resume(ByteView stored, Step next) {
-  Variables streams = Decode<Variables>(stored).value_or(Variables());
+  using Rest = std::pair<std::optional<Summary>, Variables>;
+  Rest rest;
+  if (stored.size() >= kHeadBytes) {
+    const std::size_t size = std::min(std::to_integer<std::size_t>(stored[0]), kHeadBytes - 1);
+    const Head head = Must(Decode<Head>(stored.subspan(1, size)));
+    rest = stored.size() == kHeadBytes ? Rest(head.all, {})
+                                       : Must(Decode<Rest>(stored.subspan(kHeadBytes)));
+    if (std::exchange(digest_, head.checked) != head.checked) checked_.clear();
+  }
+  auto& [forgotten, streams] = rest;
+  if (forgotten_ && forgotten_->first >= next) forgotten_.reset();
+  if (forgotten && forgotten->first < next) Include(forgotten_, *forgotten);
   if (ForgetFrom(streams, next) >= ForgetFrom(rounded_, next)) rounded_ = std::move(streams);
-  has_changed_ = !std::ranges::equal(rounded_.empty() ? Bytes() : Encode(rounded_), stored);
+  has_changed_ = !std::ranges::equal(NoteWith(rounded_), stored);
 }
 
-Bytes LateMarks::Whole() const { return Encode(std::pair(rounded_, has_changed_)); }
+Bytes LateMarks::Whole() const {
+  return Encode(Known{rounded_, forgotten_, digest_, checked_, has_changed_});
+}
 
 void LateMarks::Adopt(ByteView whole) {
-  std::tie(rounded_, has_changed_) = Must(Decode<std::pair<Variables, bool>>(whole));
+  auto [rounded, forgotten, digest, checked, has_changed] = Must(Decode<Known>(whole));
+  rounded_ = std::move(rounded);
+  forgotten_ = forgotten;
+  digest_ = digest;
+  checked_ = std::move(checked);
+  has_changed_ = has_changed;
 }
 
 std::optional<Bytes> LateMarks::TakeChange() {
   if (!std::exchange(has_changed_, false)) return std::nullopt;
-  if (rounded_.empty()) return Bytes();
-  if (Bytes note = Encode(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
+  if (Bytes note = NoteWith(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
   for (Rounded& rounded : std::views::values(rounded_)) {
     while (MergeOldestAlike(rounded.periods)) {
     }
   }
-  if (Bytes note = Encode(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
-  return Encode(InCrowds());
+  if (Bytes note = NoteWith(rounded_); note.size() <= core::Mark::kMaxPartingBytes) return note;
+  Bytes note = NoteWith(InCrowds());
+  if (note.size() > core::Mark::kMaxPartingBytes) note.resize(kHeadBytes);
+  return note;
 }
 
 LateMarks::Variables LateMarks::InCrowds() const {
@@ -138,6 +203,45 @@ bool LateMarks::MergeOldestAlike(std::vector<Period>& periods) {
   return true;
 }
 
+void LateMarks::CheckAgainstForgotten(const Attribute& attribute, std::size_t kind) const {
+  if (!forgotten_ || attribute.type == adios2::GetType<long double>()) return;
+  const auto& range = forgotten_->ranges[kind];
+  const Step first = forgotten_->first;
+  const sluice::Attribute numbers{
+      .name = attribute.name, .dtype = DTypeFor(attribute.type), .numbers = attribute.numbers};
+  if (!range || numbers.numbers.empty()) return;
+  packing::ForEachNumber(&numbers, [&](DType dtype, ByteView bytes) {
+    const long double mark = packing::RealOf(dtype, bytes);
+    if (!MayHaveBeenRounded(mark, *range)) return;
+    Refuse(
+        "steps from {} on may hold {} rounded, which attribute {} marks as missing. The marks "
+        "differ from the last step's, and the stream had no room to note which variables were "
+        "rounded without one. With KeepBits or Float32, define the same marks in each launch, "
+        "before its first EndStep. Or restart from that step, or go on under another name",
+        first, static_cast<double>(mark), Quoted(attribute.name));
+  });
+}
+
+void LateMarks::CheckNewMarks(const Catalog& catalog) {
+  std::map<std::uint64_t, std::pair<const Attribute*, std::size_t>> marks;
+  for (const Attribute& attribute : catalog.attributes) {
+    for (std::size_t kind = 0; kind < packing::kMarkAttributes.size(); ++kind) {
+      if (attribute.name.ends_with(packing::kMarkAttributes[kind]))
+        marks[ChecksumOf(Encode(attribute))] = {&attribute, kind};
+    }
+  }
+  const auto keys = std::views::keys(marks);
+  std::set<std::uint64_t> hashes(keys.begin(), keys.end());
+  if (const std::uint64_t digest = ChecksumOf(Encode(hashes)); digest != digest_) {
+    for (const auto& [hash, mark] : marks) {
+      if (!checked_.contains(hash)) CheckAgainstForgotten(*mark.first, mark.second);
+    }
+    digest_ = digest;
+    has_changed_ = has_changed_ || HasRounded();
+  }
+  checked_ = std::move(hashes);
+}
+
 void LateMarks::Check(const Catalog& catalog, const Settings& settings) {
   const PlainArithmetic arithmetic;
   SingleOut(catalog);
@@ -172,6 +276,7 @@ void LateMarks::Check(const Catalog& catalog, const Settings& settings) {
       }
     }
   }
+  CheckNewMarks(catalog);
 }
 
 void LateMarks::Note(Step step, const Header& header, const Settings& settings) {
@@ -198,7 +303,9 @@ void LateMarks::Note(Step step, const Header& header, const Settings& settings) 
     type = variable.type;
     periods.push_back({step, std::move(rounding), coarse});
     has_changed_ = true;
-    if (periods.size() > kMostPeriods && !MergeOldestAlike(periods)) periods.erase(periods.begin());
+    if (periods.size() <= kMostPeriods || MergeOldestAlike(periods)) continue;
+    Include(forgotten_, SummaryOf(periods.front()));
+    periods.erase(periods.begin());
   }
 }
 

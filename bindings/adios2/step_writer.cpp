@@ -399,7 +399,7 @@ void StepWriter::CheckNoLateMarks(const Header& header) {
   Together(ranks_, [&] { marks.Check(header.catalog, settings_); });
   marks.Note(run_.step, header, settings_);
   std::optional<Bytes> note = marks.TakeChange();
-  if (!note || note->size() > core::Mark::kMaxPartingBytes) return;
+  if (!note) return;
   Status kept;
   if (ranks_.rank() == 0) {
     kept = Patiently(patience_, [&](Timeout each) {

@@ -20,7 +20,17 @@ It has each variable's range, and the last six steps at which that grew. So a re
 with marks passed that size, and the bug was back. It was back again with about a thousand, whose names alone are too much. Such a note now has one range for all variables of one rounding and one set of marks,
 and four bytes of each name's hash. That holds about 16,000, and errs only towards a refusal. A table of roundings, with names and ranges kept, was not built: it would hold about 3,000.
 
-**Left.** A note is not kept if it is still too large, as it also is if two thousand variables each have another mark, or if a full ledger has no room. Then only the process knows.
-To wait for that room would stall a step that readers await behind other streams' backlogs, for the sake of a restart that may never change its attributes.
+**Where there is no room.** The bug was back if two thousand variables each had another mark, if other streams had taken the ledger's room for notes (400 were enough with 64 MiB),
+or after seven roundings of one variable. Now a note begins with 64 bytes that the ledger always keeps: the first rounded step, one range for all variables that lacked each mark, and a digest of the marks so far.
+A launch with the same marks goes on. One with others is refused if any of them could have been rounded into that range, even a mark that was always there. The message says so, and what to do.
 
-**Tests.** `test_adios2_mark_after_restart_is_rounded`, `test_late_mark_among_*` and `test_a_restart_from_before_the_rounded_mark_is_taken`.
+| Option | Verdict |
+|---|---|
+| Wait for room | Not built. It would stall a step that readers await behind other streams' backlogs |
+| Store the step unrounded | Not built. Its type would change from step to step, which an archive refuses |
+| Note only that something was forgotten | Not built. Every restart of a model with marks would be refused |
+| A filter of the unmarked variables' names | Not built. The 30 bytes that are left would fill up at a few dozen |
+
+Steps that 0.5.0 rounded have no note.
+
+**Tests.** `test_adios2_mark_after_restart_is_rounded`, `test_late_mark_*` and `test_a_restart_from_before_the_rounded_mark_is_taken`.

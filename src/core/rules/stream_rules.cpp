@@ -133,8 +133,10 @@ Status Apply(StreamContext& context, const Mark& mark) {
   }
   if (const std::optional<Bytes>& note = mark.lasting_note) {
     Bytes& kept = context.stream.lasting_note;
-    if (note->size() <= kept.size() || HasRoomForNote(context.state, note->size()))
-      kept = Bytes(*note);
+    // An earlier note would mislead, so the head of this one stands for it.
+    const bool fits = note->size() <= std::max(kept.size(), Mark::kMaxBytes) ||
+                      HasRoomForNote(context.state, note->size());
+    kept = Bytes(note->begin(), fits ? note->end() : note->begin() + Mark::kMaxBytes);
   }
   return {};
 }

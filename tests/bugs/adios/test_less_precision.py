@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, declaration, expect, filled
 from lab.adios import adios, throws
 
 
@@ -109,12 +109,43 @@ def test_late_mark_among_thousands_of_variables_is_rounded(lab: Lab) -> None:
         expect(throws(wrote, f"'{late}' gets its _FillValue only now"), wrote)
 
 
-@open_bug("adios2_mark_after_restart_is_rounded")
-def test_late_mark_among_thousands_of_marks_is_rounded(lab: Lab, trigger: bool) -> None:
+def test_late_mark_among_thousands_of_marks_is_rounded(lab: Lab) -> None:
     """No two variables are alike, so the stream's record has no room for them."""
     lab.up()
-    marks = "".join(f"mark v{n}/missing_value {7000 + n * trigger};" for n in range(2000))
+    marks = "".join(f"mark v{n}/missing_value {7000 + n};" for n in range(2000))
     puts = "".join(f"put v{n} 1 0 -999;" for n in range(2000))
     assert adios(f"{marks} write s; begin; {puts} end; close", KeepBits=3) == []
-    output = "mark v0/_FillValue -999; append s; begin; put v0 1 0 -999; end; close"
-    expect(throws(adios(output, KeepBits=3, FirstStep=1), "only now"), "the mark was taken")
+    output = "append s; begin; put v0 1 0 -999; end; close"
+    assert adios(f"{marks} {output}", KeepBits=3, FirstStep=1) == []
+    wrote = adios(f"{marks} mark v9/_FillValue -999; {output}", KeepBits=3, FirstStep=2)
+    expect(throws(wrote, "steps from 0 on may hold -999 rounded"), wrote)
+
+
+def test_late_mark_in_a_full_ledger_is_rounded(lab: Lab) -> None:
+    """Other streams have taken the room for notes. Marks that cannot be late are still taken."""
+    client = lab.up("--nodes", 3).connect()
+    for member in range(400):
+        client.writer(f"{member:0200}").put(0, filled(8), declaration(8))
+
+    def step(number: int, marks: str, puts: str = "put a 1 0 5") -> list[str]:
+        output = f"mark a/_FillValue -999; {marks}; append s; begin; @0 {puts}; try end; close"
+        return adios(output, 2, KeepBits=3, FirstStep=number)
+
+    assert step(0, "", "put a 1 0 -999") == []
+    assert step(1, "", "put b 1 0 5") == []
+    assert step(2, "mark b/missing_value 1e20; mark c/_FillValue -999", "put b 1 0 -999") == []
+    assert step(3, "mark b/missing_value 1e20; mark c/_FillValue -999") == []
+    late = "mark b/_FillValue -999"
+    said = step(4, late)
+    expect(["had no room" in line for line in said] == [True, True], said)
+    assert step(0, late, "put b 1 0 -999") == []
+
+
+def test_late_mark_after_many_roundings_is_rounded(lab: Lab) -> None:
+    """The stream keeps only each variable's last six."""
+    lab.up()
+    for number in range(7):
+        output = f"append s; begin; put a 1 0 {2 if number else -999}; end; close"
+        assert adios(output, KeepBits=3 + number, FirstStep=number) == []
+    wrote = adios(f"mark a/_FillValue -999; {output}", FirstStep=7)
+    expect(throws(wrote, "steps from 0 on may hold -999 rounded"), wrote)

@@ -69,5 +69,18 @@ TEST(Mark, APartingNoteStandsUntilAStepOrARewind) {
   EXPECT_FALSE(stream.parting_note);
 }
 
+TEST(Mark, TheHeadOfALastingNoteStandsForOneThatHasNoRoom) {
+  Rig rig;
+  const auto leave = [&](const Bytes& note) {
+    ASSERT_FALSE(rig.Apply("sst", core::Mark{{}, std::nullopt, note}).error);
+  };
+  ASSERT_FALSE(rig.Apply("sst", core::Rewind{.token = Token{1}}).error);
+  const core::Stream& stream = rig.state().streams.at("sst");
+  leave(Bytes(100));
+  EXPECT_EQ(stream.lasting_note, Bytes(100));
+  leave(Bytes(core::Mark::kMaxPartingBytes + 1, std::byte{1}));
+  EXPECT_EQ(stream.lasting_note, Bytes(core::Mark::kMaxBytes, std::byte{1}));
+}
+
 }  // namespace
 }  // namespace sluice::test
