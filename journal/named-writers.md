@@ -71,3 +71,5 @@ A checker of recorded calls, from outside the project, ran five nodes in network
 replaced, subscribers that resize, and scripts of commands, all with names. In 98,950 calls, 61 faults of nodes or links and 114 of clients, it found no broken rule.
 With no names it failed in two ways. Ranks in separate processes were refused, as they should be. And its two unnamed copies, which are threads of one process, filled steps together. That is
 [one run](narrower-promises.md#in-060) by the rule, and the manual now says so. Counting a rank's opens would not tell them apart, since either copy may be the second to open each rank.
+Nor can any refusal. One copy may open rank 0 and put, and the other open rank 1 and put, before either opens a second rank. The step is then complete, by the very calls of one model with two threads,
+which needs no name. Each copy does hear `fenced` or `conflict` later, once it comes to the other's rank with other values.
