@@ -25,6 +25,12 @@ That uses up none of a worker's deliveries. A script has a new handle for each c
 | netCDF, and xarray's engine | `data_lost` at each open, until `sluice forget`. They have no handle with which to call again |
 | `sluice work` | Exit code 6, until `sluice confirm`. It used to need `forget` although its message named `confirm`, since each new worker was told anew. Its command's `sluice get --observe` of that step is then not told again. With `--netcdf` it still needs `forget` |
 
+**A reader that waited for the import** was woken by the stream's record, before any step had come. It heard of the loss, with no word of doubt, and that counted as told.
+While the steps are still to come, the message now says that they may be in doubt. The record cannot say more, since an ordinary salvage leaves the same loss.
+
+**Tried besides, with no fault found:** a repeated import, one in three parts, `--restore` after a rewind, after `forget` and after a loss of power, and into the cluster that had lost its voters.
+Also a reboot, a restart of all nodes, an archive that goes on after `confirm`, and an export of 0.5.0. An export from before the loss has no doubt, and the cluster refuses to add to its folder.
+
 Zarr's own tools read an export's folder with no word of any doubt. Only the index has it.
 
 **Workers' limits** were lost in the same way: an export had only the count of deliveries, so a step that had passed its time limit was handed out again. It now has the last worker's limits too.

@@ -41,6 +41,14 @@ bool HasHeardOfLoss(const core::Stream& stream, const wire::Open& open) {
 
 void MentionDoubt(const core::State& state, const core::Stream& stream, Error& loss) {
   const auto& live = stream.steps.live;
+  // An import's record wakes the readers before its steps say whether they are.
+  const auto due = stream.origin ? stream.origin->steps.FirstFrom(0) : std::nullopt;
+  if (live.empty() && stream.loss && due && core::ComesByImport(stream, *due) &&
+      !stream.history.freed.Has(*due)) {
+    loss.message +=
+        ". The steps that an import has yet to bring may be in doubt, which `sluice import` says "
+        "of each";
+  }
   if (live.empty() || !core::IsInDoubt(state, state.steps.at(live.begin()->second))) return;
   loss.message += fmt::format(
       ". The steps that the other nodes had, from {} on, can be read but are in doubt: the lost "

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, declaration, expect, filled
+from lab import Lab, declaration, expect, filled, open_bug
 
 
 @pytest.mark.parametrize(
@@ -24,3 +24,20 @@ def test_import_forgets_workers_limits(lab: Lab, trigger: bool, limit: str, scri
     again = cluster.sluice(*work, "echo ran")
     expect(again.code == 1 and not again.out, again)
     assert cluster.sluice("work", "s", "plots", "--", "echo", "ran").must().out == b"ran\n"
+
+
+@open_bug("later_import_forgets_deliveries")
+def test_later_import_forgets_deliveries(lab: Lab, trigger: bool) -> None:
+    """An earlier export has brought the step already."""
+    old = lab.up("--nodes", 3, name="job-1")
+    old.sluice("subscribe", "s", "plots").must()
+    with old.connect().writer("s") as model:
+        model.put(0, filled(8), declaration(8, consumers={}))
+    old.sluice("export", "--to", "early").must()
+    work = ("work", "s", "plots", "--max-deliveries=2", "--")
+    assert "is set aside" in old.sluice(*work, "false").err
+    old.sluice("export", "--to", "late").must()
+    new = lab.up("--nodes", 3, name="job-2")
+    for folder in ["early", "late"] if trigger else ["late"]:
+        new.sluice("import", "--from", folder).must()
+    expect(not new.sluice(*work, "echo", "ran").out, "it was handed out again")

@@ -1,6 +1,7 @@
 """No reader gets a step untold that the lost voters may have ended (docs/guarantees.md)."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -151,3 +152,26 @@ def test_adios2_readers_hear_of_the_doubt(lab: Lab, imports: bool) -> None:
     said = adios(f"cluster {cluster.file}; read s; {steps}; close", ranks=3)
     expect(sum("in doubt" in line for line in said) == 3, said)
     expect([line for line in said if "caught" not in line] == ["1 1", "2 2"], said)
+
+
+def test_waiting_readers_hear_only_of_the_loss(lab: Lab) -> None:
+    """The import brings the stream's record, which wakes them, before its first step."""
+
+    def news_before_a_step(reader: sluice.Reader) -> str:
+        news = ""
+        for _ in range(9):
+            try:
+                reader.next()
+                break
+            except DataLostError as error:
+                news += str(error)
+        return news
+
+    in_doubt(lab, put_two).sluice("export", "--to", "saved")
+    new = lab.up("--nodes", 3, name="new")
+    client = new.connect()
+    with ThreadPoolExecutor() as pool:
+        heard = pool.map(news_before_a_step, [client.reader("s", "g"), client.worker("s", "pool")])
+        assert "in doubt" in new.sluice("import", "--from", "saved").text
+        for news in heard:
+            expect("in doubt" in news, news)
