@@ -251,6 +251,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Where the time goes](where-the-time-goes.md) | At full size the hosts are busy with packets, and the tail is a slow host's idle traffic |
 | [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
 | [A soak after the rules for room](soak-after-the-rules-for-room.md) | Twelve failures in 30,000 seeds |
+| [A rack, and a busy model, between machines](between-machines-0.6.0.md) | Nothing is lost with a rack, but the stall and the model's cost miss their goals |
 | [The final checks of 0.5.0](final-checks-0.5.0.md) | A record of calls, the simulator, and thousands of ranks under faults |
 | [The final checks of 0.6.0](final-checks-0.6.0.md) | The promises, and a record of calls with batches, carriers, racks and netCDF |
 | [Three seeds that stalled](three-stalled-seeds.md) | A known bug, a mistake of the simulator, and a drain that waited for releases |
