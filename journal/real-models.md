@@ -68,6 +68,7 @@ Each of these was a wrong answer, and has a test that failed before.
 | Fault | Now |
 |---|---|
 | Members that ran in their own folders, and wrote to `../scratch_0001` and `../scratch_0002`, shared a stream. The launch failed, but a delivered step had tiles of both | A numbered folder outside the working folder is joined inside that, which members do not share |
+| That mend joined two runs from one folder that wrote to `../cold/mnc_0001` and `../warm/mnc_0001`, if the second had later times | The way to the numbered folder stays in the stream's name |
 | The digest left out the time's units, so the same numbers from a later date were passed over | The times must be the same moment too |
 | A job ended with its last step unarchived. The next, in a new cluster, passed over its own copy and exited with 0 | It is refused, and the printed rewind lets it put that step. A reduced or empty archive cannot tell, so there the step stays missing, like the others that the job lost |
 | A float32 time in days was rounded down, so its repeat in hours counted as later, and was a second step | Times that differ by no more than their rounding are the same |

@@ -148,6 +148,16 @@ def test_members_that_write_to_numbered_folders_elsewhere(client: sluice.Client)
         assert_joined(client, [1], path=f"{member}/scratch/his.nc")
 
 
+def test_runs_from_one_folder_that_write_to_different_places(client: sluice.Client) -> None:
+    Path("run").mkdir()
+    for time, name in enumerate(["cold", "warm"], 1):
+        Path(name, "mnc_0001").mkdir(parents=True)
+        setting = f"os.chdir('run'); PREFIX = '../{name}/mnc_0001/'"
+        launch(model(f"{TILES}{setting}; tiles('mitgcm', [{time}])"))
+    assert_joined(client, [1], path="run/cold/mnc/his.nc")
+    assert_joined(client, [2], path="run/warm/mnc/his.nc")
+
+
 ONE_TILE = """
 def mitgcm(units, times):
     with create() as file:

@@ -251,7 +251,13 @@ fs::path JoinedFolder(const fs::path& folder) {
   std::error_code error;
   if (!std::regex_match(name, parts, kNumbered) || fs::equivalent(folder, ".", error))
     return folder;
-  return HomeOf(folder) / parts.str(1);
+  // The way to a folder elsewhere stays in the name, since it may be all that tells two runs apart.
+  const fs::path home = HomeOf(folder);
+  fs::path joined = home;
+  for (const fs::path& part : folder.parent_path().lexically_relative(home)) {
+    if (part != "." && part != "..") joined /= part;
+  }
+  return joined / parts.str(1);
 }
 
 // The processes of one run share the folder that they run in. Numbered folders elsewhere may be
