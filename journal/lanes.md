@@ -60,10 +60,37 @@ The old behaviour did not finish that machine's run in the 45 s that it was give
 
 In the first row a host's get fell from 21,000 packets to 9,000, and the worst get from 401 to 455 ms to 323 to 331. It is 1.39 times the bare get of [an earlier series](cost-of-0.6.0.md), where the goal is 1.4. Its stall was 452 and 453 ms, against 442 to 449.
 
-Where cores are the limit, few lanes cost more in orders and wake-ups than they save. So a cluster of under 64 nodes has one lane, as before. **A fast host with 64 nodes or more was not timed on a quiet machine, and may lose likewise.**
-On the busy one, 32 readers on 25 Gbit/s took 91, 43 and 76 ms with lanes, and 169, 47 and 49 without. The stalls swung alike, so that settles nothing. A step had 10,300 packets against 14,400.
+Where cores are the limit, few lanes cost more in orders and wake-ups than they save. So a cluster of under 64 nodes has one lane, as before.
+
+**On 64 nodes, lanes still cost a host of 25 Gbit/s a fifth to a half of its get.** These runs alternated on a quiet machine, with the workload above and 1 MiB for each reader. Each figure is one run's median, and every run verified.
+
+| Hosts, Gbit/s, readers | Get with one lane, ms | With eight | Worst get with one, ms | With eight | Segments sent again in a step |
+|---|---|---|---|---|---|
+| 1, 25, 32 | 22, 21, 21 | 24, 25, 27 | 40 to 55 | 53 to 172 | 180; 300 |
+| 1, 25, 64 | 40, 40, 41 | 63, 61, 53 | 64 to 79 | 133 to 174 | 330; 670 |
+| 1, 100, 64 | 36, 35, 36 | 33, 33, 33 | 56 to 67 | 51 to 69 | 170; 230 |
+| 2, 5, 256 | 287, 299, 298 | 286, 278, 291 | 323 to 392 | 298 to 302 | 3,900; 2,600 |
+
+Stalls were no longer with lanes, and first steps' gets were shorter. The same load gains at 100 Gbit/s, so cores are not the cause. A guess is that the larger replies overflow the switch's 2 MB.
+Lanes still depend only on the number of nodes. A rule by the host's measured pace was not built.
+
+In that series the capped row's get took 297, 291 and 296 ms with pings after 40 ms, and 293, 293 and 304 with later ones.
 
 [To discard a survey of the pace that lasts over twice its time](alternatives/flow/surveys-and-repair.patch) gave the first row 357 ms before and 292 with lanes, in one run each. A put beside readers behind an uplink then took 246 ms against 234. That is too little evidence for either, so it was not kept.
+
+## Attacks on real processes
+
+Up to 12 reader processes with 15 to 160 threads in all read columns, strides and index lists through a link of 60 to 600 Mbit/s, from 63 to 129 nodes, and compared every value. Steps were raw or packed, with one parity or two.
+Carriers were stopped 724 times and killed 143 times, just after they had taken a load. In all runs but one, nodes were also killed, stopped, added and drained, in one of them across the limit of 64, and steps were released, aborted and rewound under the gets.
+Some gets had timeouts of 2 to 200 ms or were interrupted, and their memory was then watched.
+
+- None of 30,600 gets was wrong, no memory was touched late, and every process still read at the end. 167,000 shares were carried, and 2,100 stranded.
+- In the run with no other fault, the usual get took 95 ms. The slowest that met any of 25 struck carriers took 253 ms in all.
+- One run's readers had ThreadSanitizer (813 shares carried), and another's had AddressSanitizer in `transfer`, `io` and `geometry` (2,185). Neither reported anything. ThreadSanitizer cannot see races between processes.
+- The history check kept every promise on 64 nodes, with `--faults losses partitions --streams carried`: 13 faults and 9 struck carriers.
+- One more run, on 128 nodes at a load of about 200, was cut off 150 s after its start, with no result. Three repeats ended. In them the driver took 12 s to open 128 writers in turn, and over 26 s for one step, which is the likely cause.
+
+Reading found the fault of the later pings, above. Leases never depended on those, which went on data connections.
 
 ## What stands in the way
 
