@@ -26,7 +26,7 @@ inline constexpr std::uint64_t kMaxPutBytes = std::uint64_t{1}
 // A cluster's choice of stripes, fixed when it is founded.
 //
 // On 19 hosts or more, 16+2 survives two in the same memory. It is no default, since puts under
-// 1 MiB stall up to 14% longer: choose it where puts are larger. See journal/racks.md.
+// 1 MiB stall up to 27% longer: choose it where puts are larger. See journal/racks.md.
 struct StripePolicy {
   std::uint32_t data = 8;    // The most data fragments in a stripe. 1 is a mirror.
   std::uint32_t parity = 1;  // Losses survived. 0 is only for measuring what protection costs.

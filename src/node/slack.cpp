@@ -49,7 +49,9 @@ bool Slack::Lacks(std::uint64_t bytes) const {
 
 Duration Slack::Keep(Instant now) {
   if (Lacks(kSlackBytes)) ::malloc_trim(0);
-  if (now >= unmapped_at_ + kLeastUnmappingGap && Lacks(kSlackBytes)) {
+  // The code that only started the node goes early, so that it is no part of the peak.
+  const std::uint64_t wanted = unmapped_at_ == Instant::min() ? 2 * kSlackBytes : kSlackBytes;
+  if (now >= unmapped_at_ + kLeastUnmappingGap && Lacks(wanted)) {
     ::dl_iterate_phdr(UnmapReadOnlyPages, nullptr);
     unmapped_at_ = now;
   }

@@ -53,7 +53,7 @@ struct Mark {
   // rewind. Nobody releases it, so the ledger empties one that it has no room for.
   static constexpr std::size_t kMaxPartingBytes = 64 * kKiB;
   std::optional<Bytes> parting_note{};
-  // Or one for later writers, of that size too. The last that has room stands, until a rewind to 0.
+  // Or one for later writers, until a rewind to 0. With no room, its first kMaxBytes stand.
   std::optional<Bytes> lasting_note{};
 };
 // From the leader: a rewind that was refused as late has not come again. See late_commands.h.
