@@ -113,3 +113,6 @@ Two tests had failed once each, and neither was only the test's fault:
   `munmap` alone did not end that, since it forgets only whole pages, and the segment's mark is in the last. That this was the same report is inferred.
 
 With the tests of `convert`, recovery and Arm, a run at 1df479b5 took 38 min 30 s, which misses the aim of 35. The longest chain is the build under AddressSanitizer, 20 minutes at a low priority, and then the two sanitizers' tests.
+
+The CPU seconds given above for AddressSanitizer's tests are wrong: 27,000 in 619 s would need 44 cores. The shell's `time` also counted the background stages that ended meanwhile. Those tests take 7,300 s in all,
+which is 5 minutes of 24 places, and the stage took 10 because four tests of 3 to 4 minutes started almost last. They now start first. The seeds that the stage leaves out take another 7,200 s.

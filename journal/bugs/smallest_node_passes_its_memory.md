@@ -30,6 +30,10 @@ Fragments that are rebuilt for others now count until they have been sent, where
 
 A trim gives back about 2 MiB, and unmapping about 3 more. But a node can grow by 3.5 MiB in 250 ms, so it has to look more often.
 
+**In 0.6.0** the program had grown, and `test_the_most_threads_unpack_within_memory` once missed its 56 MiB by 12 KiB. The node unmapped its code only after passing that very mark, and its peak was
+55.6 to 56.0 MiB. It now does so a first time with 16 MiB left, when most of what has run only started the node. The peak is 51.8 to 52.0 MiB in twelve runs, and the test is unchanged.
+I first blamed the kernel's large pages for the 15 MiB of code, but none were mapped.
+
 This is slack, and not a proof. If every share of a 64 MiB node were full at one moment, they would still add up to about its limit.
 
 **Test.** `Slack.FreedPagesGoBackOnlyNearTheLimit`, and the history check's `nodes_keep_within_their_memory`, which is unchanged.
