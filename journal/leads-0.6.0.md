@@ -58,6 +58,9 @@ Seed 65100265 with `--racks` called a repair stuck that was under way. Six racks
 first and 7 s after the last. A full ledger had room for one of ten catalogs at a time, for 2 s each, so every repair took some 20 s. The check now comes no sooner than 50 s
 after such a loss. No repair has more than 100 s, as before, and that seed's ends after 20 s with all steps still held.
 
+That was the only failure in 20,400 more seeds, on five successive builds: 9,400 from 65000400, 5,600 from 65100000 with `--racks`, and 5,400 from 65200000 with
+`--racks --lost-voters`. The leader aborted a step in only 2 of the 15,600 runs with the narrower check, so that check is seldom used.
+
 On real processes, 240 random histories mixed dropped drafts, failed started puts, repeats in other cuts, conflicts, rewinds, new writers and lost steps. 100 of them sealed,
 and none left a hole that its caller had not been told of. A lone survivor went on, ignored an older handle's release, kept a retirement, and came through a reboot.
 But if it had restarted without a quorum, `sluice recover` listed steps as lost that it then kept whole. Such a node's memory is unchecked, and the command now says so.
