@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <utility>
 
 #include "base/codec.h"
 
@@ -34,8 +35,10 @@ void AwaitEarlierOpens(const Client& client) {
 
 void Corrupt(const std::filesystem::path& file, std::uint64_t offset) {
   constexpr std::string_view kDamage = "bit rot";
-  std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);
-  for (; offset + kDamage.size() < std::filesystem::file_size(file); offset += 100'000) {
+  // A node removes a file that it has just written, as soon as it finds that damaged.
+  std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary | std::ios::ate);
+  for (const std::streamoff size = stream.tellp(); std::cmp_less(offset + kDamage.size(), size);
+       offset += 100'000) {
     stream.seekp(static_cast<std::streamoff>(offset)) << kDamage;
   }
 }
