@@ -1,10 +1,11 @@
 # What the fixes of 0.6.0 cost
 
-**At e7fda453, a mesh's gets from 64 nodes with capped packets take 20% longer than at ddf0a710, and started puts stall a third less.**
-Tidewater has 0.5.0's rate and about a quarter of its first stall, but its median stall is 12% longer, within the runs' spread. See [the last series](#after-one-voice-and-paced-replies).
+**Against 0.5.0, [the release candidate](#the-release-candidate) runs `lockstep` 5% slower and `bulk` 2% slower, and Tidewater's median stall is 5% longer.** The read after one call of 300 variables takes 29% longer.
+Tidewater's first stall is a third as long, `lockstep`'s is half as long, and 300 started puts stall for 8 ms, where they took 504.
 
-At c6ac4820, Tidewater's first step stalls a third as long as in 0.5.0, but in the quietest series its later steps stall 13% longer, and `bulk` is 9% slower. A noisier one showed neither.
-Against the baseline, `bulk` and `tiny` are 38 to 51% faster, and Tidewater is 6 to 11% slower.
+**Against the baseline, Tidewater is 6% slower, its median stall is 18% longer, and its first is 66% longer.** `lockstep` is 3% slower, and stalls 8% longer. `bulk` is 41% faster, and `tiny` 52%.
+
+The earlier series follow in their order. One of them found [a mesh's gets from 64 nodes 20% slower](#the-slower-get-with-64-nodes) at e7fda453 than at ddf0a710. The last series has no mesh.
 
 ## After the first fixes
 
@@ -231,3 +232,76 @@ A paced read waited 4 to 5 ms at the median, 60 to 93 ms at the 99th percentile,
 
 **The fix that was tried** sets no pace after a survey of under 1 MiB (`PACE_LEAST_KIB=1024`). It gave 364 ms against 380, but the traced runs gave 366 without it, so no gain is shown, and it was not kept.
 Over half of the surveys were larger anyway. To discard a survey that lasts over twice its time would remove nine in ten of these paces. That was not tried, and it would have to keep the gain in `bench/catch_up.py`.
+
+## The release candidate
+
+Release builds of the baseline (280226d), 0.5.0 (7952e1ee) and fb1fbc8c ran six rounds on one fresh virtual machine of 32 AMD EPYC cores that ran nothing else, with no round to warm up.
+In a round, the three took turns at `sluice bench bench/workloads/NAME.json --json` for each workload. Then `bare_cycle` ran in Tidewater's shape, and 0.5.0 and fb1fbc8c each ran fb1fbc8c's `bench/calls.py`.
+The rounds had all six orders: B5F, F5B, 5FB, BF5, FB5 and 5BF, where B is the baseline, 5 is 0.5.0 and F is fb1fbc8c.
+
+The cores waited 29 s for their host in the first round, which was the slowest for most rows, and 1.0 to 2.7 s in the others. **No run is left out, and all 72 runs of the workloads verified.**
+Each build had its default values. The baseline has only ramps, which cost less to make and check, and it does not pack.
+
+### The four workloads
+
+The worst stall is that of the steps after the warm-up, so it leaves out the first.
+
+| Workload | Build | GB/s in each run | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|---|---|---|
+| `bulk` | 280226d | 6.58, 6.28, 6.56, 6.50, 6.57, 6.07 | 146, 146, 144, 141, 146, 156 | 157, 164, 161, 150, 155, 178 | 126, 124, 94, 133, 84, 98 |
+| | 0.5.0 | 9.40, 9.51, 9.46, 9.21, 9.63, 9.25 | 91, 83, 89, 94, 88, 94 | 111, 110, 112, 112, 105, 118 | 78, 64, 66, 76, 70, 67 |
+| | fb1fbc8c | 9.13, 9.13, 9.52, 9.18, 9.71, 9.24 | 95, 92, 90, 91, 98, 86 | 104, 109, 114, 122, 106, 123 | 76, 67, 68, 73, 62, 63 |
+| `tiny` | 280226d | 0.141, 0.148, 0.143, 0.137, 0.141, 0.143 | 6.46, 6.27, 6.36, 6.60, 6.38, 6.39 | 61, 42, 41, 38, 77, 66 | 39, 46, 42, 40, 51, 44 |
+| | 0.5.0 | 0.193, 0.237, 0.214, 0.215, 0.204, 0.232 | 4.54, 3.80, 4.12, 4.04, 4.26, 3.66 | 7.3, 5.4, 6.3, 6.1, 6.7, 11.2 | 12.5, 13.2, 13.9, 14.0, 14.8, 12.4 |
+| | fb1fbc8c | 0.187, 0.220, 0.215, 0.204, 0.217, 0.221 | 4.65, 4.04, 4.08, 4.40, 4.05, 3.98 | 8.2, 5.8, 8.3, 7.3, 5.7, 7.6 | 17.9, 13.0, 13.2, 14.9, 13.5, 14.2 |
+| `lockstep` | 280226d | 2.32, 2.61, 2.60, 2.58, 2.68, 2.68 | 7.55, 6.87, 6.87, 6.75, 6.75, 6.72 | 12.8, 11.1, 10.1, 10.9, 10.9, 12.2 | 47, 46, 51, 46, 51, 55 |
+| | 0.5.0 | 2.26, 2.63, 2.69, 2.66, 2.72, 2.73 | 8.74, 7.35, 7.22, 7.34, 7.05, 7.12 | 13.8, 10.1, 12.6, 10.9, 10.0, 11.1 | 39, 34, 32, 34, 33, 33 |
+| | fb1fbc8c | 2.23, 2.55, 2.54, 2.52, 2.52, 2.58 | 8.29, 7.34, 7.31, 7.36, 7.32, 7.25 | 13.3, 11.3, 11.1, 10.7, 11.9, 10.8 | 16.7, 16.4, 16.2, 16.1, 16.5, 14.9 |
+| `tidewater-one-machine` | 280226d | 3.20, 3.50, 3.50, 3.62, 3.83, 3.73 | 547, 503, 473, 491, 468, 480 | 671, 572, 579, 574, 604, 525 | 806, 718, 700, 665, 682, 656 |
+| | 0.5.0 | 2.96, 3.28, 3.28, 3.30, 3.40, 3.32 | 612, 527, 551, 532, 529, 555 | 690, 611, 625, 644, 638, 668 | 4,410, 3,738, 3,676, 3,621, 3,517, 3,660 |
+| | fb1fbc8c | 3.14, 3.32, 3.24, 3.39, 3.39, 3.46 | 599, 580, 586, 562, 556, 530 | 679, 617, 668, 657, 649, 629 | 1,177, 1,124, 1,096, 1,361, 1,122, 1,364 |
+
+These are fb1fbc8c's medians of six. Each is followed by its change from 0.5.0's median, and then from the baseline's. Bold marks what was worse in all six rounds.
+
+| Workload | GB/s | Median stall, ms | Worst stall, ms | First stall, ms |
+|---|---|---|---|---|
+| `bulk` | 9.21: -2%, +41% | 92: +2%, -37% | 111: 0%, -30% | 67: -2%, -39% |
+| `tiny` | 0.216: +1%, +52% | 4.1: 0%, -36% | 7.5: +15%, -86% | 14: +2%, -68% |
+| `lockstep` | 2.53: **-5%**, **-3%** | 7.3: +1%, **+8%** | 11.2: +2%, +2% | 16: -51%, -67% |
+| `tidewater-one-machine` | 3.36: +2%, **-6%** | 571: +5%, **+18%** | 653: +2%, **+13%** | 1,150: -69%, **+66%** |
+
+`lockstep`'s rate is the only loss against 0.5.0 that every round shows. It is about the 4.5% that [turns and corks](turns-and-corks.md) left.
+`bulk`'s rate, Tidewater's median stall and `tiny`'s worst stall were each worse in four rounds of six, and their ranges overlap 0.5.0's.
+But Tidewater's stall has now been longer in several series, so some loss is likely. fb1fbc8c stored its steps 1.22, 1.00, 1.12, 1.08, 1.08 and 1.03 times smaller, and 0.5.0 1.00 times in every run.
+The run that packed nothing still stalled 10% longer than 0.5.0's, so packing is not the whole cause. Nothing was traced in this series.
+
+### Small calls
+
+0.5.0 has no drafts, so it had `--ways one started blocking`. Every value was right. Each figure is one run's median, in ms.
+
+| Way | Build | Stall | Nodes' CPU | A rank's CPU | Read |
+|---|---|---|---|---|---|
+| One call | 0.5.0 | 5.40, 5.57, 5.32, 5.26, 5.64, 4.32 | 62, 56, 57, 49, 64, 51 | 0.78, 0.80, 0.75, 0.74, 0.74, 0.73 | 7.7, 11.7, 7.2, 7.7, 7.3, 7.3 |
+| | fb1fbc8c | 5.45, 5.57, 6.01, 5.44, 4.98, 4.18 | 57, 57, 58, 51, 52, 53 | 0.66, 0.64, 0.63, 0.62, 0.61, 0.62 | 10.7, 9.4, 11.1, 8.4, 9.9, 8.5 |
+| An `add` for each | fb1fbc8c | 8.21, 6.47, 7.37, 6.16, 6.59, 6.45 | 72, 61, 62, 59, 62, 55 | 1.19, 1.20, 1.20, 1.17, 1.18, 1.16 | 7.3, 9.5, 8.1, 8.2, 7.7, 7.3 |
+| A `start_put` for each | 0.5.0 | 522, 542, 511, 498, 494, 488 | 8,474, 8,819, 8,378, 8,417, 8,385, 8,022 | 90, 93, 88, 87, 84, 85 | 18.7, 19.6, 18.8, 18.9, 18.3, 17.7 |
+| | fb1fbc8c | 8.11, 8.15, 8.35, 8.04, 8.15, 7.79 | 67, 64, 67, 65, 56, 53 | 2.06, 1.99, 2.05, 1.96, 1.88, 1.90 | 8.2, 7.7, 7.8, 8.0, 7.6, 8.0 |
+| A blocking put for each | 0.5.0 | 491, 513, 504, 477, 475, 487 | 8,163, 8,547, 8,235, 8,062, 8,029, 8,026 | 84, 89, 82, 81, 80, 80 | 17.8, 18.6, 17.8, 18.7, 17.5, 17.9 |
+| | fb1fbc8c | 482, 519, 537, 495, 437, 468 | 7,939, 8,186, 8,469, 7,971, 7,439, 7,611 | 32, 32, 30, 31, 28, 28 | 20.5, 17.3, 22.7, 18.6, 18.4, 17.1 |
+
+At the medians, one call stalls 5.4 ms in both builds, and blocking puts 489. Adds stall 6.5 ms, and started puts 8.1, where 0.5.0 took 504.
+**The read after one call takes 9.7 ms, against 0.5.0's 7.5,** and was slower in five rounds of six. The series against ddf0a710 showed much the same. Its cause is not known. The reads after adds and started puts take 7.9 ms.
+
+### The goals
+
+`bare_cycle` made 6.49, 6.43, 6.25, 7.20, 6.61 and 6.39 GB/s. Each ratio is of two figures from one round.
+
+| Goal | Measured at fb1fbc8c | Median | |
+|---|---|---|---|
+| Tidewater at 80% of `bare_cycle`'s rate | 48, 52, 52, 47, 51, 54% | 52% | Missed |
+| Its first stall at most 2 times its median | 1.96, 1.94, 1.87, 2.42, 2.02, 2.57 | 1.99 | At the limit: missed in three rounds |
+| Started puts cost at most 2 times one call | Stall 1.49, 1.46, 1.39, 1.48, 1.64, 1.86 | 1.48 | Met |
+| | The nodes' CPU 1.18, 1.12, 1.15, 1.29, 1.09, 1.01 | 1.14 | Met |
+| Adds cost at most 1.2 times one call | Stall 1.51, 1.16, 1.23, 1.13, 1.32, 1.54 | 1.27 | Missed |
+| | The nodes' CPU 1.26, 1.07, 1.07, 1.17, 1.20, 1.04 | 1.12 | Met at the median |
+| Blocking puts are 3 times as fast as in 0.5.0 | 1.02, 0.99, 0.94, 0.96, 1.09, 1.04 | 1.00 | Missed |
