@@ -8,6 +8,8 @@ Each was written down before its machines were borrowed.
    One machine has not the cores for 24,576 processes. It takes the 224 machines of [the earlier runs](where-the-time-goes.md), and one more to watch.
 2. **Does a model that leaves no core idle lose at most 5% of its wall time, with a call for each of 400 variables, over ten minutes?** [On one machine](busy-model.md) the ranks' cores also do the switch's and the nodes' share of each packet, there is no delay, and there is only one host.
    Eight hosts of eight cores, 24 nodes and two readers' hosts should answer it.
+3. **Does that model lose less if early puts are sent at its own priority?** The same 34 machines, with both priorities and 0.5.0 in turn.
+4. **What do the release's final code and 0.5.0 take for a whole step on the mesh, over the bare step? And does the catch-up after a lost rack still crawl?** The 225 machines of the first question.
 
 All machines were virtual, and their network is a tunnel that runs on their own cores, with a round trip of 2 ms. Hypervisors withheld up to 60% of some machines' time. Each column is one run.
 
