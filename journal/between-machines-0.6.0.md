@@ -94,10 +94,33 @@ The build is that of the last column above.
 I stopped the long run after its 16th step had been read. The whole model waits every second for its slowest host, so its period was 32 s and not 25, which flatters its ratio.
 Model hosts spent 94% of the time in programs and 4% in the kernel, and had 2% stolen. Staging machines were idle for 67%.
 
-- **About half of the loss comes from meeting.** With rare meetings it is 10%. The sending thread is nicer than the model, so the slowest rank's save took 18 to 38 s, where the links need 6. Each rank is interrupted at other moments all through the period, and its host waits each time.
-  Not tried: sending at the model's priority, so that a host's ranks are interrupted in the same few seconds.
+- **Meeting may explain half of the loss.** One run with rare meetings lost 10%. The sending thread is nicer than the model, so the slowest rank's save took 18 to 38 s, where the links need 6. Each rank is interrupted at other moments all through the period, and its host waits each time.
+  I blamed the niceness, but [sending at the model's priority gains nothing](#sending-at-the-models-priority).
 - **Release 0.5.0 is no worse, and may be better.** Two steps cannot tell 1.16 from 1.21. Its calls were started puts, and the new build's a draft.
 - A draft sealed after the computing lets readers begin only then, a period after the output.
 
 A first try, with e1cc6f5b on other machines, took 31.0 to 34.4 s for six steps, and 30.0 and 25.9 without output. Then a hypervisor took 28% of one host, and steps took 56 and 48 s. The benchmark's readers gave up after their default minute.
 They now wait, and it reports the median host too.
+
+### Sending at the model's priority
+
+**It gains nothing that these runs can show, so the thread stays nicer by 10.** The niceness [shortens the slowest rank's non-blocking call](client-threads.md#the-background-thread-is-nicer-by-10).
+The hope was that, without it, a host's ranks would all be interrupted in the same few seconds.
+
+These are 34 other machines of the same kinds, the same build, and the short form: 160 variables, periods of 10 s, and meetings every 10 ms. After a first step, each run has two steps with output between two without.
+For the model's priority I preloaded a `setpriority` that does nothing, and saw in `ps` that no thread was nicer. Every value was right.
+
+| In the order run | Nicer | Same | Same | Nicer | Nicer | Same | 0.5.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The median host's step without output, s | 10.5 | 11.1 | 10.0 | 10.8 | 10.1 | 10.8 | 10.3 | 10.1 |
+| **With output, over that** | 1.15 | 1.10 | 1.19 | 1.12 | 1.20 | 1.21 | 1.13 | 1.18 |
+| The whole model's, likewise | 1.30 | 1.11 | 1.53 | 1.17 | 1.14 | 1.18 | 1.21 | 1.19 |
+| The slowest rank's calls | 3.3% | 3.9% | 4.5% | 3.4% | 3.4% | 3.9% | 4.3% | 4.6% |
+| Its wait for the save at the end | 0.6% | 0.4% | 0.5% | 0.3% | 0.3% | 0.3% | 0 | 0 |
+| A rank's other threads | 1.9% | 2.6% | 2.8% | 1.8% | 2.1% | 2.7% | 2.0% | 2.0% |
+
+- The median host's mean is 1.16 with the nicer thread, 1.17 at the same priority, and 1.15 with 0.5.0. Runs of one kind differ by up to 0.11, so a gain of a few points could hide, but not the half that I hoped for.
+- In every run at the same priority the calls took longer, and the other threads took more CPU, by about 40% on average. I did not trace why, nor time the saves.
+- The single run with rare meetings above, at 1.10, is within this spread. **So the meetings' share of the loss is not established.**
+
+The ten-minute run was not repeated, and its 17% stands.
