@@ -141,7 +141,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Memory traffic](memory-traffic.md) | Warm buffers, non-temporal stores and corked replies |
 | [Packets](packets.md) | Small reads for one node leave together |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
-| [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Tidewater's first stall is a third as long, its later ones are 13% longer, and `bulk` is 9% slower |
+| [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Tidewater's first stall is a third as long, its later ones are 5% longer, and `lockstep` is 5% slower |
 | [Where Tidewater's time goes](tidewater-profile.md) | No part is large enough to reach 80% of the bare cycle |
 | [A model with no idle core](busy-model.md) | Sending in the background costs it about 8% of its wall time |
 | [What earlier releases added and mended](earlier-releases.md) | The part of their changelogs that needs nothing of users |

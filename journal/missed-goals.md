@@ -24,9 +24,9 @@ The rest of this file is older. The mesh's goals are in [combined gets](combined
 | Adds, over one call | 1.2 | [1.27](bundles.md#in-the-extension) | 1, which is the same bytes in one call | [Batches](batched-puts.md), [bundles and a lingering announcement](bundles.md#bundles), [calls in the extension](bundles.md#in-the-extension) |
 | 300 blocking puts, ms | 170 | [About 470](cost-of-0.6.0.md#small-calls-against-ddf0a710) | 140 to 226, which one rank takes alone for a put's eight hops | [Six switches](bundles.md#blocking-puts). Two designs with fewer hops were not built |
 | Steps a second, over Valkey's and SST's best | 2; 2 | [1.0; 0.42](bundles.md#against-valkey-and-sst) | About 2.6; 1.1, by estimate: two steps at a time, each of four rounds of the log, and each round at a lone put's 0.47 ms | [Drafts and one packed value, on 3 and 16 nodes](bundles.md#against-valkey-and-sst). None with fewer rounds was built |
-| Tidewater, of the bare rate | 80% | [48%](tidewater-profile.md) | 6.4 GB/s, by `bare_cycle`. With no control threads at all, Sluice would have 58% | [Larger fragments, fewer nodes and larger entries](#tidewater-one-machine), [three small savings](tidewater-profile.md#what-was-changed), [combined puts](combined-puts.md), [no packing and no outlet](turns-and-corks.md) |
-| Its first stall, over its median | 2 | [1.72, 1.74, 2.07](cost-of-0.6.0.md#against-050) | 1 | Met at the median |
-| Against 0.5.0: `lockstep`'s rate; Tidewater's stall | -3%; +3% | [-4.5%; 0%](turns-and-corks.md) | -1% for `lockstep`, with no outlet | [Shared turns and corks](turns-and-corks.md) |
+| Tidewater, of the bare rate | 80% | [52%](cost-of-0.6.0.md#the-release-candidate), and [its profile](tidewater-profile.md) | 6.4 GB/s, by `bare_cycle`. With no control threads at all, Sluice would have 58% | [Larger fragments, fewer nodes and larger entries](#tidewater-one-machine), [three small savings](tidewater-profile.md#what-was-changed), [combined puts](combined-puts.md), [no packing and no outlet](turns-and-corks.md) |
+| Its first stall, over its median | 2 | [1.99](cost-of-0.6.0.md#the-release-candidate) | 1 | Barely met, at the median |
+| Against 0.5.0: `lockstep`'s rate; Tidewater's stall | -3%; +3% | [-5%; +5%](cost-of-0.6.0.md#the-release-candidate) | -1% for `lockstep`, with no outlet | [Shared turns and corks](turns-and-corks.md) |
 | The stall with real fields, over that with noise | 0.39 | [0.405](strips.md#what-it-gains-and-costs) | 0.387 for this codec, if every fragment were packed: 84.3 MB stored for 217.9 | [Strips and bricks](strips.md#options), [when to pack](#packing-where-ranks-and-nodes-share-cores) |
 
 ## Method
