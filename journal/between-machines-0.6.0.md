@@ -9,13 +9,13 @@ Each was written down before its machines were borrowed.
 2. **Does a model that leaves no core idle lose at most 5% of its wall time, with a call for each of 400 variables, over ten minutes?** [On one machine](busy-model.md) the ranks' cores also do the switch's and the nodes' share of each packet, there is no delay, and there is only one host.
    Eight hosts of eight cores, 24 nodes and two readers' hosts should answer it.
 3. **Does that model lose less if early puts are sent at its own priority?** The same 34 machines, with both priorities and 0.5.0 in turn.
-4. **What do the release's final code and 0.5.0 take for a whole step on the mesh, over the bare step? And does the catch-up after a lost rack still crawl?** The 225 machines of the first question.
+4. **What do the release's final code and 0.5.0 take for a whole step on the mesh, over the bare step? And does the catch-up after a lost rack still crawl?** The 225 machines of the first question. The answers are in [the last table of whole steps](where-the-time-goes.md#the-final-code-of-060-beside-050), and [below](#the-final-code).
 
 All machines were virtual, and their network is a tunnel that runs on their own cores, with a round trip of 2 ms. Hypervisors withheld up to 60% of some machines' time. Each column is one run.
 
 ## A rack is destroyed
 
-**Answer.** Nothing is lost, and every value is right. **The goal is missed:** the worst stall is 10 to 12 s, where the calm one is 3. Readers that catch up cost as much with no fault.
+**Answer.** Nothing is lost, and every value is right. **The goal is missed:** [with the final code](#the-final-code) the worst stall is 20 s, where the calm one is 4. Earlier builds, on other machines, had 10 to 12 s against 3, and readers that caught up cost them as much with no fault.
 
 128 nodes of 3 GiB ran on four racks of eight machines, with `--survive rack`. The workload is `mesh-20480.json` with 21 steps of 5.4 GB and a client for each rank. The model never pauses.
 Readers are held from step 3 until step 16 is put, and then catch up beside steps 17 to 20. The leader's rack failed as step 14 began, behind 11 unread steps.
@@ -61,7 +61,36 @@ But the nodes' control threads took 30% of a core each, and their data threads 6
 While any node is dead, a get that lasts a second asks again where its puts are, so that it can use repaired fragments. A get against index lists asked for **all** puts that have lists: 20,480, where it needs 40.
 It asked again while any of those had a fragment on a dead node, and after each change of the map. I infer that slow gets made load, the load made deaths, and each death made every reader ask again. Release 0.5.0 has the same code.
 
-A get now names its own puts. In `DirectoryTest.ASlowGetBesideADeadNodeLocatesOnlyThePutsThatItReads`, which reads 32 puts of 512, the nodes send 10 kB for it where they sent 51. **This has not been run between machines.**
+A get now names its own puts. In `DirectoryTest.ASlowGetBesideADeadNodeLocatesOnlyThePutsThatItReads`, which reads 32 puts of 512, the nodes send 10 kB for it where they sent 51. The next run has this fix.
+
+### The final code
+
+**The catch-up took 120 s, where it took 319, but the worst stall is 20.0 s, where it was 12.4.** Nothing was lost, no put was refused, and every value was right.
+This is one run of fb1fbc8c, on other machines again, so it shows neither that the fix made the gain nor that the code made the stall worse. I ran neither 0.5.0 nor a backlog with no fault beside it.
+
+The leader's rack was destroyed 1.4 s into step 12, in the middle of its puts and behind 9 unread steps. The bare put took 1.1 s here, so the limit is 1.3 s, or more with three racks.
+
+| | Calm: steps 4 to 11 | The fault: 12 | Repair: 13 to 16 | Beside the readers: 17 to 20 |
+|---|---|---|---|---|
+| Stalls, s | 2.6, 4.2, 4.4, 5.6, 2.6, 3.4, 4.1, 4.3 | **20.0** | 6.7, 6.4, 4.3, 5.4 | 18.4, 12.5, 15.2, 18.7 |
+| Half of the hosts were done after, s | 1.9 to 2.9 | 4.0 | 4.2, 2.7, 3.8, 3.7 | 5.3, 5.5, 4.8, 9.4 |
+| 90% of them | 2.0 to 2.9 | 4.4 | 4.5, 3.0, 4.4, 3.7 | 5.9, 6.3, 6.3, 10.5 |
+| All but one | 2.7 to 4.3 | 5.0 | 5.0, 3.3, 4.5, 4.1 | 9.8, 8.7, 11.1, 15.0 |
+| The last | 2.9 to 5.8 | 20.4 | 6.8, 6.7, 4.5, 5.8 | 19.4, 14.6, 16.5, 18.8 |
+| One put: the median; the slowest 1% | 0.9; 2.6 | 0.8; 4.1 | 1.5; 4.0 | 2.4; 8.8 |
+| Its time went to room; storing, with the host's queue; the commit | 5%; 67%; 23% | 4%; 61%; 32% | 4%; 66%; 28% | 8%; 63%; 22% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 20%; 31%; 15%; 34% | 18%; 30%; 12%; 39% | 21%; 31%; 12%; 35% | 29%; 39%; 18%; 14% |
+| Staging machines, likewise | 13%; 33%; 16%; 39% | 11%; 31%; 16%; 43% | 26%; 38%; 11%; 26% | 26%; 39%; 14%; 21% |
+| Their disks were busy for | 1% | 1% | 3% | 2% |
+
+Steps 0 to 3, which readers read at once, stalled for 7.0, 12.5, 4.7 and 5.4 s. The leader changed in step 1, with no fault.
+The rack's nodes were declared dead after 5.5 s. `protected` was true again after 121 s, and racks were covered after 137 s, by when 10 steps of the backlog had been released.
+
+- **The fault's 20 s are eight puts of one host.** The other 191 hosts were done after 5.0 s. That host was among the last in calm steps too, and had 44% of its time stolen. But slowness is not all of it.
+  Its other puts had ended after 11 s, and then for eight seconds it moved under 1 MB/s and was idle for a quarter of the time. The two slowest puts were storing throughout, long after the nodes had been declared dead. **What they waited for is not traced.**
+- **Beside the readers, one other host was last in all four steps.** In the two that I looked at it was hardly ever idle, and had a quarter of its time stolen. Single commits also took 5 to 10 s, on hosts that had idle time. Without that host the goal would still be missed.
+- The backlog's first step was read in 66 s, where it took 130. Overload is not gone: three nodes of one more machine were declared dead and came back, and one status found no leader.
+  Some nodes then logged that a peer could not be called back, with advice about NAT and firewalls that did not apply.
 
 ### Not traced
 

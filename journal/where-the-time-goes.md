@@ -173,3 +173,53 @@ Carriers now load a host's gets by lanes of nodes. Does that cut a get's packets
 - **The step gains only 15% even then, because the gets' tail is back:** 1.0 to 3.5 s from the 90% to the last, against 0.2 to 0.8. The last tenth began on time, were idle for 7% of it, and had 30% stolen, where a typical host had 16%. So they are slow machines that are busy.
 - **With runs of 128 nothing is gained, and a host moves about twice the bytes,** as it did in the first run. Gets are marked as stranded there, so I suspect that they are fetched twice. I did not trace it.
 - A step is 3.0 to 4.0 times the limit in the best run, where the goal is 1.5, and 8 to 9 times with runs of 128, where it is 2.
+
+## The final code of 0.6.0, beside 0.5.0
+
+The build is fb1fbc8c, on another 224 machines of the same kinds. Every value was verified, and no put was refused. Release 0.5.0 writes no timeline, so it has only its totals.
+
+**The limit** is the bare step, which ran before and after. Its put took 1.12, 0.91, 1.26, 0.88, 1.23 and 1.13 s, and its get 1.65, 1.04, 1.40, 1.75, 0.63 and 0.96.
+The medians add up to 2.3 s. The best two, which the last two sections counted, add up to 1.5 s.
+
+| In the order run | Final, runs of 2,048 | Final, 128 | 0.5.0, 2,048 | 0.5.0, 128 | Final again, 2,048 |
+|---|---|---|---|---|---|
+| The first step, which the other rows leave out, s | 15.6 | 28.0 | 17.3 | 37.6 | 20.4 |
+| Whole step, s | 9.2, 11.2, 7.3, 8.0 | 16.0, 20.7 | 12.9, 13.4, 9.5, 24.8 | 31.0, 30.1 | 12.5, 12.6, 7.8, 11.2 |
+| Stall, s | 3.2, 4.2, 3.3, 4.0 | 3.9, 4.1 | 2.4, 3.9, 3.9, 6.4 | 3.1, 5.2 | 5.6, 3.6, 2.5, 4.6 |
+| **Put:** half of the hosts were done after, s | 2.0, 2.0, 1.6, 1.6 | 1.8, 1.5 | | | 1.8, 1.5, 1.5, 2.0 |
+| 90% of them | 2.1, 2.5, 1.8, 1.7 | 2.1, 2.1 | | | 2.2, 1.9, 1.7, 2.3 |
+| The last | 3.4, 4.7, 3.6, 4.2 | 4.1, 4.3 | | | 6.3, 4.0, 2.6, 5.3 |
+| One put: the median; the slowest 1%, s | 0.9; 2.2 | 0.9; 2.4 | | | 0.9; 2.2 |
+| Its time went to room; the host's queue; the nodes; the commit | 5%; 60%; 16%; 15% | 4%; 66%; 16%; 11% | | | 7%; 55%; 17%; 12% |
+| Rank hosts, up to the 90%: programs; kernel; stolen; idle | 22%; 39%; 17%; 21% | 22%; 44%; 18%; 16% | | | 26%; 38%; 18%; 18% |
+| Staging machines, likewise | 14%; 37%; 17%; 32% | 15%; 37%; 15%; 34% | | | 14%; 38%; 12%; 36% |
+| The last tenth of the hosts, after the 90% | 16%; 35%; 28%; 20% | 18%; 38%; 25%; 19% | | | 17%; 38%; 30%; 15% |
+| **Get:** half of the hosts were done after, s | 2.6, 3.6, 0.9, 1.5 | 7.2, 11.1 | | | 3.3, 1.3, 0.9, 4.1 |
+| 90% of them | 3.7, 4.4, 1.6, 2.4 | 9.7, 12.3 | | | 3.8, 2.1, 1.5, 5.3 |
+| The last | 5.9, 6.7, 3.8, 3.9 | 12.0, 16.5 | | | 6.3, 8.8, 5.2, 6.1 |
+| One get: the median; the slowest 1%, s | 1.6; 4.6 | 7.2; 13.2 | | | 1.5; 5.1 |
+| Its time went to the plan; fetching, with the host's queue | 2%; 98% | 1%; 99% | | | 1%; 99% |
+| Rank hosts, up to the 90% | 22%; 43%; 18%; 16% | 28%; 38%; 17%; 17% | | | 21%; 41%; 18%; 20% |
+| Staging machines, likewise | 11%; 31%; 19%; 40% | 12%; 30%; 15%; 43% | | | 12%; 32%; 13%; 44% |
+| The last tenth of the hosts, after the 90% | 19%; 42%; 27%; 12% | 30%; 38%; 22%; 9% | | | 19%; 33%; 20%; 28% |
+| The median of every fourth host: thousands of packets | 14, 17, 2.1, 6.0 | 33, 34 | | | 17, 3.9, 2.3, 15 |
+| Its MB, in and out, where it needs 28 | 64, 70, 29, 41 | 98, 106 | | | 71, 35, 29, 67 |
+
+No disk was busy for over 1% of a phase.
+
+| The median step | Final | 0.5.0 | Goal |
+|---|---|---|---|
+| Runs of 2,048, s | 10.2 | 13.2 | |
+| Over the median bare step; over the best | 4.4; 6.8 | 5.6; 8.7 | 1.5 |
+| Runs of 128, s | 18.4 | 30.6 | |
+| Over the median bare step; over the best | 7.8; 12 | 13; 20 | 2 |
+
+- **Both goals are missed.** A step takes 40% less than with 0.5.0 in runs of 128. In runs of 2,048 it takes 22% less, but the ranges overlap, and 0.5.0 ran once.
+- **The stall is no shorter than 0.5.0's:** the median is 3.8 s against 3.9.
+- **The last hosts are slow machines.** The same few were last in most steps, for puts and gets alike. They began their gets on time and their puts within 0.8 s, and the last tenth had 20% to 30% of their time stolen, where a typical host had 18%.
+
+### What stands in the way
+
+1. **Gets that move their bytes more than once.** Where a typical host moved 29 MB, its get took 0.9 s, which is the bare get's time. Where it moved 64 to 71 MB, it took 2.6 to 4.1 s, and with runs of 128 it moved 3.5 times its share or more.
+   So this is not only a first run's trouble, as it seemed above. Stranded gets are still the suspect, and still not traced.
+2. **The tail.** From the 90% to the last host, a put takes 0.9 to 4.1 s and a get 0.8 to 6.6. A rank's bytes must pass through its own host's one core, so that work cannot be moved, and only less work for each byte would shorten it.
