@@ -9,8 +9,6 @@
 
 #include "cluster/harness/flow_test.h"
 #include "io/descriptor.h"
-#include "store/flash/segment_files.h"
-#include "store/store.h"
 
 namespace sluice::test {
 namespace {
@@ -149,7 +147,6 @@ TEST_F(Spill, ReadsABacklogBackOnceWhileWritersGoOn) {
 
 TEST_F(Spill, FetchesAnOpenStepAndTheNextBeforeTheyAreAskedForWithoutTheirParity) {
   StartWith();
-  const Instant began = std::chrono::steady_clock::now();
   Must(flow().Produce(0, kBacklog));
   AwaitSettled();
   Step first = 0;
@@ -159,12 +156,8 @@ TEST_F(Spill, FetchesAnOpenStepAndTheNextBeforeTheyAreAskedForWithoutTheirParity
   Skip(first + 2, kBacklog);
   ASSERT_EQ(TotalNow(&NodeUsage::flash_read_bytes), 0);
   const OpenStep open = Must(flow().reader().Open(first));
-  // In a slow run a scrub has begun, and the pages that it has left in a cache are not read again.
-  const bool scrubs =
-      std::chrono::steady_clock::now() - began > store::StoreOptions{}.scrub_period / 2;
-  const std::uint64_t cached = scrubs ? nodes() * store::SegmentFiles::kCacheBytes : 0;
   AwaitStatus("two steps to be fetched", [&](const ClusterStatus& status) {
-    return Total(status, &NodeUsage::flash_read_bytes) + cached >= 2 * flow().spec().bytes;
+    return Total(status, &NodeUsage::flash_read_bytes) >= 2 * flow().spec().bytes;
   });
   Must(flow().Get(open, 0));
   EXPECT_LT(TotalNow(&NodeUsage::flash_read_bytes), flow().spec().bytes * 5 / 2);

@@ -244,9 +244,10 @@ void SegmentFiles::Prefetch(const ReadAhead::Run& run) {
   const Copies& first = run.front().second;
   const Copies& last = run.back().second;
   const std::uint64_t before = transferred_;
-  const Status read = ReadPages(first.segment, first.segment_offset(),
-                                last.segment_offset() + StoredBytes(last.length));
-  read_ += transferred_ - before;
+  const std::uint64_t end = last.segment_offset() + StoredBytes(last.length);
+  const Status read = ReadPages(first.segment, first.segment_offset(), end);
+  // Pages that a scrub has just fetched count too, now that they are kept for a reader.
+  read_ += std::max(transferred_ - before, read ? end - first.segment_offset() : 0);
   const bool delivered = Succeeded(read);
   for (const auto& [id, copies] : run) {
     if (!(delivered && Matches(id, copies, {0, copies.length}))) {
