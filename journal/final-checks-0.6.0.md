@@ -51,30 +51,30 @@ These are not in the record, and have only their own tests:
 
 ## The counts
 
-Each round is twelve runs, three of them the second checker's, with 5 to 12 nodes. They were of 150 s at 52b3f387, and of 75 s at 314b9aa3.
+Each round is twelve runs, three of them the second checker's, with 5 to 12 nodes. They were of 150 s at 52b3f387, of 75 s at 314b9aa3, and of 180 s at 3af8e6b5, which has the release's final code.
 
-| | 52b3f387 | 314b9aa3 |
-|---|--:|--:|
-| Calls, without the legs' | 581,220 | 424,561 |
-| Faults of nodes and links, with those that follow on another | 351 | 191 |
-| Of a whole rack; the leader's | 61; 37 | 37; 23 |
-| Racks powered off; the leader's | 6; 3 | 3; 1 |
-| Started puts; adds to drafts, saved from C++ | 84,657; 62,048 | 51,215; 40,222 |
-| Ranks' steps that Python saved by drafts; by started puts | 2,934; 5,497 | 1,612; 2,999 |
-| Batches; bundles | 23,556; 7,489 | 13,796; 4,315 |
-| Loads; gets that were carried | 1,252; 1,606 | 1,043; 1,519 |
-| Carriers killed; stopped; riders stranded | 29; 53; 84 | 12; 39; 53 |
-| Legs of netCDF models; of those, crashed or cancelled | 158; 107 | 107; 71 |
-| Ranks' syncs; closes that returned | 1,420; 68 | 1,145; 61 |
-| Their readers' gets; rows of archives compared | 3,682; 4,136 | 2,821; 3,133 |
-| Legs' readers told of a rewind; of a loss, after reboots | 1,044; 276 | 511; 227 |
-| Rewinds by the recorder | 522 | 268 |
-| Doctored records; rejected | 166; 161 | 166; 166 |
-| **Broken promises** | 0 | 0 |
+| | 52b3f387 | 314b9aa3 | 3af8e6b5 |
+|---|--:|--:|--:|
+| Calls, without the legs' | 581,220 | 424,561 | 783,431 |
+| Faults of nodes and links, with those that follow on another | 351 | 191 | 402 |
+| Of a whole rack; the leader's | 61; 37 | 37; 23 | 85; 53 |
+| Racks powered off; the leader's | 6; 3 | 3; 1 | 11; 8 |
+| Started puts; adds to drafts, saved from C++ | 84,657; 62,048 | 51,215; 40,222 | 121,792; 92,697 |
+| Ranks' steps that Python saved by drafts; by started puts | 2,934; 5,497 | 1,612; 2,999 | 3,948; 3,984 |
+| Batches; bundles | 23,556; 7,489 | 13,796; 4,315 | 33,236; 10,903 |
+| Loads; gets that were carried | 1,252; 1,606 | 1,043; 1,519 | 2,282; 3,248 |
+| Carriers killed; stopped; riders stranded | 29; 53; 84 | 12; 39; 53 | 44; 78; 125 |
+| Legs of netCDF models; of those, crashed or cancelled | 158; 107 | 107; 71 | 208; 136 |
+| Ranks' syncs; closes that returned | 1,420; 68 | 1,145; 61 | 2,714; 120 |
+| Their readers' gets; rows of archives compared | 3,682; 4,136 | 2,821; 3,133 | 6,429; 6,577 |
+| Legs' readers told of a rewind; of a loss, after reboots | 1,044; 276 | 511; 227 | 278; 60 |
+| Rewinds by the recorder | 522 | 268 | 674 |
+| Doctored records; rejected | 166; 161 | 166; 166 | 163; 163 |
+| **Broken promises** | 0 | 0 | 0, and one report below |
 
 ## What was reported, and traced
 
-These came from earlier runs. None was a fault of Sluice.
+All but the last came from earlier runs. None was a fault of Sluice.
 
 | Report | Cause | Change |
 |---|---|---|
@@ -82,6 +82,7 @@ These came from earlier runs. None was a fault of Sluice.
 | A restarted rank's repeat got `already_freed` | It went back four freed steps, and [three are remembered](../docs/limits.md#what-a-stream-remembers). The harness had read its progress before killing it | It reads that afterwards |
 | A drain was refused | It would have left two racks, as the message said | The harness first adds a node |
 | The second checker's puts were refused, and two unnamed copies mixed a step | It was older than [named runs](../docs/runs.md), and both copies were threads of one process, which is now one run | Its ranks have a name, and its copies a process each |
+| In the last round, the second checker said that a short stream had ended wrongly, and so failed one of the twelve runs | Its reader waited 40 s for a step that nobody would put, and the checker wants the last error to be `not_yet`. That call ended 1.5 s into a reboot of every node, and rightly gave `unavailable`. The stream's one lost step had been reported, and its others read | None, and the run was not repeated |
 
 ## Whether the checks can fail
 
