@@ -97,3 +97,10 @@ Three faults were also [built into Sluice](trials/faults-for-the-history-check.p
 | A carrier gives its riders one another's bytes | 533 times in 45 s |
 | `nc_sync` does not wait for the last put | At the first crash: the next leg was refused, since a record was missing |
 | A bundle that timed out is called saved | **Not in 195 s** of `piecewise`, which repeats all of a step's puts after any failure. So the legs now hurry some puts, and repeat only those that fail. That found it in 45 s, as a seal that the client refused |
+
+## Seeds, and the whole suite
+
+At 3af8e6b5, 11,000 new seeds passed: 4,000 from 66000000, 4,000 from 66100000 with `--racks`, and 3,000 from 66200000 with `--racks --lost-voters`. The aim was 50,000, and the cores ran out.
+[The seeds of earlier builds](leads-0.6.0.md) found a failure in about every 8,000, so more would probably find another.
+
+`.ci/run` passed there in a fresh clone, in 40 min 30 s, with those seeds and the record beside its first third. The seeds that it leaves out under AddressSanitizer passed at e1cc6f5b, and so did `make portable`. Neither was repeated.
