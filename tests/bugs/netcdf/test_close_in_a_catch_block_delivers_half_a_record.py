@@ -1,0 +1,54 @@
+"""A C++ model closes its file in `catch (...)`, and throws on.
+
+That is a close "during an exception", as one in Python's `except` is, and the program is then
+aborted. The unfinished record should not be delivered. It is, with fill values, and nothing is
+said. A destructor that closes while the same exception passes is recognised.
+
+Cause: `HasExceptionUnderWay` (bindings/netcdf/layer/unwinding.cpp) asks only
+`std::uncaught_exceptions`, which is 0 inside a handler.
+
+Rule: ask `__cxa_current_exception_type` as well.
+"""
+
+from pathlib import Path
+
+from lab import SLUICE, Lab, expect, open_bug, run
+from lab.netcdf_models import UNREAD, firsts, in_stream
+
+SOURCE = """
+#include <netcdf.h>
+#include <stdexcept>
+int file, axis, hours, u;
+struct Closer {
+  ~Closer() { if (!IN_HANDLER) nc_close(file); }
+};
+int main() {
+  nc_create("his.nc", 0, &file);
+  nc_def_dim(file, "time", NC_UNLIMITED, &axis);
+  nc_def_var(file, "time", NC_DOUBLE, 1, &axis, &hours);
+  nc_def_var(file, "u", NC_DOUBLE, 1, &axis, &u);
+  nc_enddef(file);
+  try {
+    Closer closer;
+    for (size_t record = 0;; ++record) {
+      const double value = record + 1;
+      nc_put_var1_double(file, hours, &record, &value);
+      if (record == 2) throw std::runtime_error("blew up");
+      nc_put_var1_double(file, u, &record, &value);
+    }
+  } catch (...) {
+    if (IN_HANDLER) nc_close(file);
+    throw;
+  }
+}
+"""
+
+
+@open_bug("close_in_a_catch_block_delivers_half_a_record")
+def test_close_in_a_catch_block_delivers_half_a_record(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    Path("model.cpp").write_text(SOURCE)
+    run("c++", f"-DIN_HANDLER={int(trigger)}", "model.cpp", "-lnetcdf", "-o", "model").must()
+    assert run(SLUICE, "run", "--netcdf", "his.nc", *UNREAD, "--", "./model").code == 134
+    got = firsts(in_stream(cluster))
+    expect(got == [1, 2], f"the program was aborted, and readers get u = {got}")

@@ -1,0 +1,65 @@
+"""The manual says: "Opens its file and appends: the stream goes on", and dated files continue one
+stream.
+
+Two groups of ranks take turns at the output, as the write groups of UFS and the quilt servers of
+WRF do, and never overlap. At its second turn a group's first rank goes by the notes that it read at
+its first. - With one file, nc_inq_dimlen gives 1 on that rank and 2, which is right, on the other.
+The append is refused, and the launch fails. - With dated files and `stream = history`, the third
+file is refused: "it has steps whose times are not known here", with the advice to discard the
+second file's step.
+
+Cause: Process::OutletFor (layer/process.cpp) keeps an Outlet for the life of the process, and only
+ranks above 0 read the notes again (Outlet::FollowFirstRank). Groups of one process do the same.
+
+Rule: read the notes again whenever a file is opened or created.
+"""
+
+from pathlib import Path
+
+from lab import SLUICE, Lab, expect, open_bug, run
+from lab.parallel_models import OPEN_MPI, PNETCDF, build, launch, on, plainly, real_records, steps
+
+TURNS = r"""
+  MPI_Comm own;
+  const int group = rank / 2;
+  MPI_Comm_split(MPI_COMM_WORLD, group, rank, &own);
+  use(own);
+  for (int turn = 0; turn < 4; ++turn) {
+    if (group == (TRIGGER ? turn % 2 : turn / 2)) {
+      TURN
+      OK(ncmpi_close(file));
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+"""
+APPEND = "if (turn > 0) reopen(); else create(); put_record(records());"
+DATED = r"""
+      sprintf(path, "his_%d.nc", turn);
+      create();
+      compute(turn);
+      start[0] = 0;
+      OK(ncmpi_put_vara_double_all(file, TIME, start, count, &now));
+      put_fields();
+"""
+
+
+@open_bug("groups_that_take_turns_keep_old_notes")
+def test_groups_that_take_turns_keep_old_notes(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    script = on(4, build(TURNS.replace("TURN", APPEND), trigger))
+    plainly(script).must()
+    launched = launch(script)
+    expect(launched.code == 0, launched)
+    expect(steps(cluster) == real_records(), steps(cluster))
+
+
+@open_bug("groups_that_take_turns_keep_old_notes")
+def test_groups_that_take_turns_at_dated_files(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    frame = "char path[20];\n" + PNETCDF.replace('"his.nc"', "path")
+    model = build(TURNS.replace("TURN", DATED), trigger, frame=frame)
+    Path("rules").write_text("[his_*.nc]\nstream = history\n")
+    words = ["--netcdf-rules", "rules", "--consumers", "test", "--", *on(4, model).split()]
+    launched = run(SLUICE, "run", *words, env=OPEN_MPI | {"TMPDIR": str(lab.folder)})
+    expect(launched.code == 0, launched)
+    expect(cluster.steps("history") == [0, 1, 2, 3], cluster.steps("history"))

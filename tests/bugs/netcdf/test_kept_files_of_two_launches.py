@@ -1,0 +1,37 @@
+"""Two launches with `--keep-files` run in one folder at the same time.
+
+Each member of an ensemble writes its own file, and all have the pattern `his*`. Every record is
+saved. But a launch takes the other's kept file for one that "did not go to Sluice", and exits with
+1.
+
+Cause: `Escapes` (apps/run_report.cpp) excuses only the files of its own launch's remarks, and does
+not look for the stub that a kept file has in `.sluice-netcdf`.
+
+Rule: a real file that has such a stub beside it is no escape.
+"""
+
+from pathlib import Path
+
+from lab import Lab, expect, open_bug, wait_until
+from lab.netcdf_models import UNREAD, command_of, firsts, in_stream, launch, stream_of
+
+FIRST = """
+import time
+leg([1, 2], "his_a.nc")
+open("a is written", "w").close()
+while not os.path.exists("b is written"):
+    time.sleep(0.05)
+"""
+
+
+@open_bug("kept_files_of_two_launches")
+def test_kept_files_of_two_launches(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    options = (*UNREAD, "--keep-files") if trigger else UNREAD
+    first = lab.spawn(*command_of(FIRST, *options))
+    wait_until(Path("a is written").exists, "the first member")
+    launch("leg([1, 2], 'his_b.nc')", *options).must()
+    Path("b is written").touch()
+    code = first.wait()
+    assert firsts(in_stream(cluster, stream=stream_of("his_a.nc"))) == [1, 2]
+    expect(code == 0, f"every record of the first launch is saved, but it gave {code}")

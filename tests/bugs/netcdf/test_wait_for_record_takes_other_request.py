@@ -1,0 +1,37 @@
+"""A wait completes the requests that it names, and no others.
+
+A model posts a variable without records and a record variable, waits for the second, and then for
+the first. That wait gives NC_EINVAL_REQUEST, and the model aborts. The real library accepts it.
+
+Cause: `Serve` (format/pnetcdf.cpp) leaves NC_REQ_NULL as the id of a request for a record, and
+`Wait` passes the list on as it is. If a list is as long as its queue, PnetCDF completes the whole
+queue without looking at the ids (`extract_reqs`), so the later id is no longer known.
+
+Rule: give requests ids of their own, and pass on only the ids that the real driver gave out.
+"""
+
+from lab import Lab, expect, open_bug
+from lab.parallel_models import build, launch, on, plainly, real_records, steps
+
+BODY = r"""
+  int fixed, field;
+  create_with_depth();
+  compute(0);
+  OK(ncmpi_iput_vara_float(file, OTHER, &x0, &nx, depth, &fixed));
+  OK(ncmpi_iput_vara_float(file, U, start, count, u, &field));
+  OK(ncmpi_wait_all(file, 1, TRIGGER ? &field : &fixed, NULL));
+  OK(ncmpi_wait_all(file, 1, TRIGGER ? &fixed : &field, NULL));
+  OK(ncmpi_put_vara_float_all(file, V, start, count, v));
+  OK(ncmpi_put_vara_double_all(file, TIME, start, count, &now));
+  OK(ncmpi_close(file));
+"""
+
+
+@open_bug("wait_for_record_takes_other_request")
+def test_wait_for_record_takes_other_request(lab: Lab, trigger: bool) -> None:
+    cluster = lab.up("--nodes", 3)
+    script = on(2, build(BODY, trigger))
+    plainly(script).must()
+    launched = launch(script)
+    expect(launched.code == 0, launched)
+    expect(steps(cluster) == real_records(), f"{steps(cluster)} for {real_records()}")

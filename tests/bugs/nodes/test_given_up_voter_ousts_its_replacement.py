@@ -1,0 +1,87 @@
+"""A voter that was given up, and wakes after its id has been reused, stays, and ousts the new node.
+
+Three voters hang, and the operator goes on without them. Two new nodes, on other hosts, take the
+ids 3 and 4 ("an `--id` that no running node has"). The old voters wake. Then, each time that the
+status says "protected", the leader's host is destroyed and replaced.
+
+Right: the old voters exit, and every step stays. So it is if the new nodes take fresh ids, which is
+the control. Got: old 3 and 4 never exit, and the status shows their reports now and then as
+`recovering`. At a change of leader one of them is fed the ledger, and joins in the place of the new
+node, which then exits with 0. With the leader's host that makes two, and steps that were put after
+the recovery, in no doubt, give `data_lost`. That they stay shows every time, and the loss within
+six rounds in most runs.
+
+If all three ids are reused, and the old voters were cut off, they also salvage their own ledger
+every 6 s. That ends after 64, in 7 minutes, when they have caught up with the leap that is to fence
+them.
+
+Cause: a peer is known only by its id. `ControlPort`'s handler of `Introduce` lets a node of a
+given-up founding set that id's address (`Peers::Learn`, src/node/replication/peers.cpp), while the
+survivors' answers to it go to the new node. Once it is fed, `Enrolment::Dismissed`
+(src/node/replication/enrolment.cpp) is false, since it had enrolled in another era, so it proposes
+a `Join` that replaces whichever process has the id. `CheckIdIsFree` runs only at a start.
+
+The rule: a process that learns that its founding was given up exits there and then, and no process
+joins in the place of another that answers.
+"""
+
+import time
+
+from lab import MIB, SLUICE, Lab, Network, Status, expect, noise, open_bug
+
+GONE = (2, 3, 4)
+STEPS = range(4)
+ROUNDS = 6
+
+
+@open_bug("given_up_voter_ousts_its_replacement")
+def test_given_up_voter_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
+    network = Network()
+    cluster = lab.nodes(3, network=network)
+    cluster.start_all()
+    for node in (3, 4):
+        cluster.start(node)
+    cluster.await_status(lambda now: sum(node["voter"] for node in now["nodes"]) == 5)
+    for node in (5, 6):
+        cluster.start(node)
+    cluster.await_protected(7)
+
+    def start_on_new_host(node: int, host: int) -> None:
+        lab.spawn(
+            *(*network.on(host), SLUICE, "node", "--cluster", cluster.file, "--id", node),
+            *("--host", f"h{host}", "--interface", network.address(host), "--threads", 1),
+            *("--state-dir", f"state-{host}", "--memory-dir", f"/dev/shm/{host}"),
+            *("--memory", "64MiB"),
+        )
+
+    cluster.pause(*GONE)
+    cluster.sluice("recover", "--accept-loss", "--gone", ",".join(map(str, GONE))).must()
+    cluster.start(7)
+    cluster.await_status(lambda now: sum(node["voter"] for node in now["nodes"]) == 5)
+    for node in (3, 4) if trigger else (8, 9):
+        start_on_new_host(node, 10 + node)
+    cluster.await_protected(7)
+    for step in STEPS:
+        cluster.put(step, noise(4 * MIB, step))
+    cluster.resume(*GONE)
+
+    def is_lost(status: Status) -> bool:
+        return any(step["state"] == "lost" for step in status["buffers"])
+
+    for _ in range(ROUNDS if trigger else 2):
+        if not cluster.reaches(lambda now: now["protected"], 10 if trigger else 60):
+            break  # The old voters' reports can keep it from ever saying so.
+        (leader,) = (node for node in cluster.status()["nodes"] if node["leader"])
+        if leader["host"] != f"h{leader['id']}":
+            break
+        time.sleep(6)  # The nodes close the links that are idle.
+        cluster.wipe(leader["id"])
+        time.sleep(3)
+        cluster.start(leader["id"])
+        if cluster.reaches(is_lost, 3):
+            break
+    hosts = {node["id"]: node["host"] for node in cluster.status()["nodes"]}
+    for step in STEPS:
+        got = cluster.get(step)
+        expect(got.out == noise(4 * MIB, step), f"{got.err.strip()}. The nodes are on {hosts}")
+    expect(not set(GONE) & set(cluster.running()), "voters that were given up are still running")

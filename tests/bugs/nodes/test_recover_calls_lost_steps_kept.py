@@ -1,0 +1,68 @@
+"""`sluice recover` lists steps as kept that going on without the silent voters then loses.
+
+Right: a step that it lists under "Steps kept" can be read after `--accept-loss --gone`. Got: some
+of those fail with `data_lost` ("the records of its puts are gone from all of nodes 0, 1, 2, 3, 4").
+The command that gives the nodes up repeats the same wrong list, after the loss.
+
+Cause: the records of a backlog's steps leave the ledger as pages, with five copies each.
+`NoteUnreachablePage` (src/node/absences.cpp) asks `FindUnreachablePage`, which goes by the ledger's
+`dead` and `removed`. Without a quorum nobody is declared dead, so the silent voters still count as
+holders, though for fragments the same function goes by who has answered (`present_`).
+
+The rule: a status judges all that a step needs, its pages like its fragments, by the nodes that
+have answered.
+"""
+
+import re
+from urllib.request import ProxyHandler, build_opener
+
+import numpy as np
+
+import sluice
+from lab import Lab, Nodes, error_of, expect, open_bug, wait_until
+
+STEPS = 24
+METRICS_PORT = 9100
+
+
+def catalogs_away(cluster: Nodes) -> int:
+    page = build_opener(ProxyHandler({})).open(
+        f"http://{cluster.address(6)}:{METRICS_PORT}/metrics"
+    )
+    found = re.search(r'sluice_catalogs{.*state="away".*} (\d+)', page.read().decode())
+    return int(found[1]) if found else 0
+
+
+def listed(advice: str, heading: str) -> set[int]:
+    line = next(line for line in advice.splitlines() if line.startswith(heading))
+    runs = re.findall(r"(\d+)(?:-(\d+))?", line.rsplit(":", 1)[1])
+    return {step for first, last in runs for step in range(int(first), int(last or first) + 1)}
+
+
+@open_bug("recover_calls_lost_steps_kept")
+def test_recover_calls_lost_steps_kept(lab: Lab, trigger: bool) -> None:
+    cluster = lab.nodes(7, "--metrics-port", METRICS_PORT, "--memory", "128MiB")
+    cluster.start_all()
+    # Small steps with long records. Here it is a note, and it could be many boxes.
+    with cluster.connect().writer("s") as writer:
+        for step in range(STEPS):
+            note = np.random.default_rng(step).bytes(300_000 if trigger else 3).hex()
+            array = sluice.Array("a", "uint8", 100, attrs={"note": note})
+            declaration = sluice.Declaration([array], consumers={"g": 1})
+            writer.put(step, {"a": np.full(100, step, np.uint8)}, declaration)
+    if trigger:
+        wait_until(lambda: catalogs_away(cluster) >= STEPS - 6, "the records to leave the ledger")
+    cluster.await_protected()
+
+    cluster.wipe(*range(5))
+    cluster.await_status(lambda now: not now["quorum"] and now["buffers"])
+    kept = listed(cluster.sluice("recover").text, "Steps kept")
+    assert kept
+    cluster.sluice("recover", "--accept-loss", "--gone", "0,1,2,3,4").must()
+    cluster.start(7)
+    cluster.await_status(lambda now: sum(node["state"] == "up" for node in now["nodes"]) == 3)
+    cluster.sluice("forget").must()
+
+    observer = cluster.connect().observer("s", timeout=30)
+    lost = [step for step in sorted(kept) if error_of(lambda: observer.open(step)["a"][:])]
+    expect(not lost, f"`recover` said that {sorted(kept)} would be kept, and {lost} are lost")

@@ -1,0 +1,39 @@
+"""A draft whose adds each bring the same shared coordinate takes minutes, or gets `unavailable`.
+
+Cause: `Choose` in src/client/writing/batching.cpp bounds a batch by its boxes' bytes, but each
+member also carries its shared values. So the commit passes the limit on requests, after its bytes
+were stored. The batch is disowned, its leader goes alone, and the success doubles `batch_bytes`, so
+the next leader does the same. Each disowning is a fence, every few of which void all puts that are
+under way to the step, also other ranks'. The call's pause between tries grows to 0.5 s.
+
+Rule: a batch is bounded by the size of its request, and sends each shared value once.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+NAMES = [f"tracer{number}" for number in range(1000)]
+
+
+@open_bug("adds_with_shared_coordinates_crawl")
+def test_adds_with_shared_coordinates_crawl(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    arrays = [sluice.Array(name, "float32", 4) for name in NAMES]
+    arrays.append(sluice.Array("lat", "float64", 720, shared=True))
+    layout = sluice.Declaration(arrays, consumers={"g": 1})
+    writer = client.writer("s")
+    puts = [{name: np.ones(4, "float32"), "lat": np.arange(720.0)} for name in NAMES]
+
+    def write() -> None:
+        if trigger:
+            draft = writer.begin(0, layout)
+            for pieces in puts:
+                draft.add(pieces)
+            return draft.seal(timeout=20)
+        for pieces in puts:
+            writer.put(0, pieces, layout, seal=pieces is puts[-1], timeout=20)
+
+    error = error_of(write)
+    expect(error is None, f"the cluster is healthy and idle, and yet: {error}")

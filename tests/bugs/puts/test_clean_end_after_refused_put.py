@@ -1,0 +1,29 @@
+"""A model's last put is refused for its size, and readers then get a clean end without that step.
+
+The sole writer goes on after the error, as one that only warns of output errors does, and closes.
+
+Cause: `ArrangePut` in src/client/writing/contents.cpp calls `CheckBytes` before `Writing::Begin`
+has declared the step, and `Writer::Close` remembers no refusal.
+
+Rule: what readers hear must not depend on where a put is refused. A close after a put that was
+refused, and never made good, leaves that step declared and unsealed.
+"""
+
+import sluice
+from lab import Lab, declaration, error_of, expect, filled, open_bug
+
+
+@open_bug("clean_end_after_refused_put")
+def test_clean_end_after_refused_put(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    layout = declaration(100, expected_bytes=50, fill_timeout=1)
+    with client.writer("s") as model:
+        model.put(0, filled(50), layout)
+        if not trigger:  # The same bytes in two puts, so that the ledger refuses them.
+            model.put(1, filled(40), layout, seal=False)
+        start = 0 if trigger else 40
+        assert error_of(lambda: model.put(1, filled(60 - start), layout, start=(start,)))
+    reader = client.reader("s", "g")
+    reader.next().release()
+    error = error_of(reader.next)
+    expect(isinstance(error, sluice.errors.IncompleteError), f"after step 0: {error!r}")

@@ -1,0 +1,51 @@
+"""A new writer that omits a fixed array, or gives it other values without a rewind, gets
+`conflict`; and an export saves a stream's state.
+
+A job ends with every step released, is exported, and is imported into the next job's cluster with
+`--keep-open`. The next leg's writer leaves the grid out, as a model does that only appends. Its
+seal should get `conflict`, as it does in the old cluster, and in the new one if one step was still
+unread. Instead the put succeeds, and readers get NaN for the whole grid in all of that leg's steps.
+Other values are accepted too, with no rewind to tell readers that have cached the grid. So whether
+the guard holds depends on whether the analysis had caught up when the job ended.
+
+Cause: `CopyPortable` (src/core/streams/portable.cpp) leaves `Stream::fixed` out of the record.
+`FixedAfter` (src/core/steps/fixed_arrays.cpp) learns it again only from an imported step that is
+the stream's last.
+
+Rule: whatever binds a stream's next step belongs in its portable record, and does not hang on a
+step being left.
+"""
+
+import numpy as np
+import pytest
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+GRID = np.arange(4.0)
+LAYOUT = sluice.Declaration(
+    [sluice.Array("grid", "float64", 4, fill=np.nan, fixed=True), sluice.Array("t", "float64")],
+    consumers={"maps": 1},
+)
+
+
+@open_bug("export_forgets_fixed_arrays")
+@pytest.mark.parametrize("grid", [{}, {"grid": GRID + 1}], ids=["omitted", "changed"])
+def test_export_forgets_fixed_arrays(lab: Lab, trigger: bool, grid: dict[str, object]) -> None:
+    first, second = (lab.up("--nodes", 3, name=name) for name in "ab")
+    client = first.connect()
+    writer = client.writer("s")
+    writer.put(0, {"grid": GRID, "t": np.float64(0)}, LAYOUT)
+    writer.put(1, {"t": np.float64(1)}, LAYOUT)
+    writer.detach()
+    reader = client.reader("s", "maps")
+    for _ in range(2 if trigger else 1):
+        reader.next().release()
+    first.sluice("export", "--to", "saved").must()
+    second.sluice("import", "--from", "saved", "--keep-open").must()
+
+    client = second.connect()
+    writer = client.writer("s")
+    refusal = error_of(lambda: writer.put(2, {"t": np.float64(2), **grid}, LAYOUT))
+    got = None if refusal else client.observer("s").open(2)["grid"][...]
+    expect(isinstance(refusal, sluice.errors.ConflictError), f"step 2 has the grid {got}")

@@ -1,0 +1,43 @@
+"""After a rewind, one rank's missing part of a fixed array passes if another rank gains cells.
+
+The first run leaves out a tile of land. The restart gives that tile to rank 1, and rank 0 does not
+put its part of the grid again.
+
+Cause: the ledger compares only each fixed array's total counts of cells and of values with the last
+attempt's (src/core/steps/fixed_arrays.cpp; journal/fixed-arrays.md).
+
+Rule: an attempt's first step must cover every cell that had a value. For that the stream must keep
+where the values were, or else the writers must say that the grid's cover is meant to change.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+LAYOUT = sluice.Declaration(
+    [sluice.Array("depth", "float64", 6, fill=-1, fixed=True), sluice.Array("t", "float64", 2)],
+    participants=2,
+    consumers={"g": 1},
+)
+
+
+@open_bug("lost_part_of_grid_hides_behind_new_part")
+def test_lost_part_of_grid_hides_behind_new_part(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+
+    def run(step: int, *parts: list[sluice.Piece]) -> None:
+        for rank, grid in enumerate(parts):
+            field = sluice.Piece("t", np.ones(1), (rank,))
+            with client.writer("s", rank, run=f"from-{step}") as writer:
+                writer.put(step, [field, *grid], LAYOUT)
+
+    west, middle, land = (
+        sluice.Piece("depth", np.full(2, value), (start,))
+        for start, value in [(0, 10.0), (2, 20.0), (4, -1.0)]
+    )
+    run(0, [west], [middle])
+    client.rewind("s", 1)
+    error = error_of(lambda: run(1, [], [middle, land] if trigger else [middle]))
+    if not isinstance(error, sluice.errors.ConflictError):
+        expect(False, f"step 1 has the depth {client.observer('s').open(1)['depth'][:]}")

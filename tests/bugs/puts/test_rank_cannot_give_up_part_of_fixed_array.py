@@ -1,0 +1,55 @@
+"""A model that moves a block from one rank to another is refused, if it has a fixed array.
+
+Cause: `FixedPieces::Keep` in src/client/states/fixed_pieces.cpp forgets a writer's earlier pieces
+only when it is given one in a new place. A rank that keeps some of its blocks, or is left with an
+empty box or list (which `CheckPieces` drops), gives none. So `AddLacking` still adds the block that
+it has given up to its seal.
+
+Rule: the pieces of a fixed array that a step is given, even an empty one, replace the writer's
+earlier part of that array, whether or not their places are new.
+"""
+
+import numpy as np
+import pytest
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+DEPTH = np.arange(6.0)
+
+
+def blocks(*numbers: int) -> list[sluice.Piece]:
+    return [
+        sluice.Piece(name, DEPTH[2 * n : 2 * n + 2], (2 * n,))
+        for n in numbers
+        for name in ("t", "depth")
+    ]
+
+
+def cells(*indices: int) -> list[sluice.Piece]:
+    own = sluice.IndexList(np.array(indices, int))
+    return [sluice.Piece(name, DEPTH[own.indices], own) for name in ("t", "depth")]
+
+
+BALANCINGS = {
+    "blocks": [[blocks(0, 1), blocks(2)], [blocks(0), blocks(1, 2)]],
+    "no cells": [[cells(0, 3), cells(1, 2, 4, 5)], [cells(), cells(0, 1, 2, 3, 4, 5)]],
+}
+
+
+@open_bug("rank_cannot_give_up_part_of_fixed_array")
+@pytest.mark.parametrize("balancing", BALANCINGS)
+def test_rank_cannot_give_up_part_of_fixed_array(lab: Lab, trigger: bool, balancing: str) -> None:
+    client = lab.up().connect()
+    arrays = [sluice.Array("t", "float64", 6), sluice.Array("depth", "float64", 6, fixed=trigger)]
+    layout = sluice.Declaration(arrays, participants=2, consumers={"g": 1})
+    writers = [client.writer("s", rank, run="model") for rank in range(2)]
+
+    def put_step(step: int) -> None:
+        for writer, pieces in zip(writers, BALANCINGS[balancing][step], strict=True):
+            writer.put(step, pieces, layout)
+
+    put_step(0)
+    error = error_of(lambda: put_step(1))
+    expect(error is None, f"the same values, divided otherwise, are refused: {error}")
+    assert (client.reader("s", "g").open(1)["depth"][:] == DEPTH).all()

@@ -1,0 +1,32 @@
+"""A buffered put without a declaration is refused, yet its fixed piece is in the steps.
+
+The put is too large for `expected_bytes`. The rank then puts the step without the fixed array.
+
+Cause: `FillBuffer` in src/client/writing/writing.cpp notes the fixed pieces through a copy of the
+call. If it is then refused, `NoteFixed` finds no `call.fixed`, and later seals bring the piece.
+
+Rule: a writer's kept pieces change only when a put is saved.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+LAYOUT = sluice.Declaration(
+    [sluice.Array("depth", "float64", 4, fill=-1, fixed=True), sluice.Array("t", "float64", 100)],
+    consumers={"g": 1},
+    expected_bytes=400,
+)
+
+
+@open_bug("refused_buffered_put_leaves_its_grid")
+def test_refused_buffered_put_leaves_its_grid(lab: Lab, trigger: bool) -> None:
+    client = lab.up("--nodes", 3).connect()
+    model = client.writer("s")
+    model.put(0, [], LAYOUT, seal=False)
+    pieces = {"depth": np.full(4, 7.0), "t": np.ones(100)}
+    assert error_of(model.start_put(0, pieces, buffer=10_000 if trigger else None).wait)
+    model.put(0, {"t": np.ones(10)}, LAYOUT)
+    depth = client.reader("s", "g").next()["depth"][:]
+    expect((depth == -1).all(), f"the only put of the depth was refused, and readers get {depth}")

@@ -1,0 +1,44 @@
+"""A put of a fixed array that is refused makes its writer forget the part that it had saved.
+
+Rank 0 saves its half of the grid in step 0. In step 1 it tries a wider part, which overlaps rank
+1's, gets `overlap`, and goes on without it.
+
+Cause: `FixedPieces::Keep` in src/client/states/fixed_pieces.cpp drops the earlier pieces before the
+ledger has judged the new one, and `NoteRefused` does not bring them back.
+
+Rule: a writer's kept pieces change only when a put is saved.
+"""
+
+import numpy as np
+import pytest
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+LAYOUT = sluice.Declaration(
+    [sluice.Array("depth", "float64", 4, fill=-1, fixed=True), sluice.Array("t", "float64", 4)],
+    participants=2,
+    consumers={"g": 1},
+)
+DEPTH = np.arange(1.0, 5)
+
+
+@open_bug("refused_put_erases_saved_grid")
+@pytest.mark.parametrize("first_step", ["completes", "is aborted"])
+def test_refused_put_erases_saved_grid(lab: Lab, trigger: bool, first_step: str) -> None:
+    client = lab.up("--nodes", 3).connect()
+    west, east = (client.writer("s", rank, run="model") for rank in range(2))
+    west.put(0, {"depth": DEPTH[:2], "t": np.ones(2)}, LAYOUT)
+    pieces = {"depth": DEPTH[2:], "t": np.ones(2)}
+    east.put(0, pieces, LAYOUT, start=(2,), seal=first_step == "completes")
+    if first_step == "is aborted":
+        client.abort("s", 0)
+
+    east.put(1, {"t": np.ones(2)}, LAYOUT, start=(2,))
+    if trigger:
+        error = error_of(lambda: west.put(1, {"depth": DEPTH[:3]}, LAYOUT, seal=False))
+        assert isinstance(error, sluice.errors.OverlapError)
+    error = error_of(lambda: west.put(1, {"t": np.ones(2)}, LAYOUT))
+    expect(error is None, error)
+    depth = client.reader("s", "g").open(1)["depth"][:]
+    expect((depth == DEPTH).all(), f"step 1 had no error, and its depth is {depth}")

@@ -1,0 +1,46 @@
+"""A restarted rank of a mesh model makes its unsealed step impossible to complete.
+
+The model makes two puts a step, against its index list. A writer's first put also has the fixed
+grid. One rank is killed between the two puts of step 1, and starts again there under the run's
+name.
+
+Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp tries the earlier writer's cut
+only after a refusal. The ledger cannot see into index lists, so it does not refuse the put of field
+and grid, but stores it beside the earlier put of the field alone.
+
+Rule: a put with fresh fixed pieces and lists asks first whether the step has its other pieces. Or
+fixed pieces are always a put of their own in the ledger, committed together with the others.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+LAYOUT = sluice.Declaration(
+    [sluice.Array(name, "float64", 6, fixed=name == "depth") for name in ("depth", "t", "u")],
+    participants=2,
+    consumers={"g": 1},
+)
+
+
+@open_bug("restart_with_listed_grid_spoils_step")
+def test_restart_with_listed_grid_spoils_step(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+
+    def run(rank: int, steps: list[int], is_killed: bool = False) -> None:
+        start = sluice.IndexList(range(rank, 6, 2)) if trigger else (3 * rank,)
+        writer = client.writer("s", rank, run="model")
+        for step in steps:
+            grid = {"depth": np.ones(3)} if step == steps[0] else {}
+            writer.put(step, {"t": np.full(3, 1.0 * step)} | grid, LAYOUT, start=start, seal=False)
+            if is_killed and step == steps[-1]:
+                return
+            writer.put(step, {"u": np.full(3, 1.0 * step)}, LAYOUT, start=start)
+        writer.close()
+
+    run(0, [0, 1], is_killed=True)
+    run(0, [1])
+    error = error_of(lambda: run(1, [0, 1]))
+    expect(error is None, f"the restarted rank made the same calls, and yet: {error}")
+    assert (client.reader("s", "g").open(1)["t"][:] == 1).all()

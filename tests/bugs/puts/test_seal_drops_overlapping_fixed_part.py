@@ -1,0 +1,46 @@
+"""A seal that is refused for an overlap goes again without its fixed arrays, and nobody is told.
+
+Two ranks give a grid with lists that share their halo cells. Step 0 gets `overlap`, as it should,
+and is aborted, as docs/index-lists.md advises. Every later step then opens with no error, but lacks
+all of the last rank's part of the grid.
+
+Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp. After `overlap` it stores the
+seal without the pieces that the writer added (`only_repeats` is false), as if the step had them
+already. It trusts the ledger's sum to notice otherwise, but there is none until a step of the
+attempt has completed. `Kept::saved` says only that a put was acknowledged, and lists are checked
+later.
+
+Rule: a seal may leave out a fixed piece only if the ledger confirms that this rank has put that
+very piece in this step.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+LAYOUT = sluice.Declaration(
+    [sluice.Array("depth", "float64", 6, fill=-1, fixed=True), sluice.Array("t", "float64", 6)],
+    participants=2,
+    consumers={"g": 1},
+)
+
+
+@open_bug("seal_drops_overlapping_fixed_part")
+def test_seal_drops_overlapping_fixed_part(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    own = [sluice.IndexList([0, 1, 2]), sluice.IndexList([3, 4, 5])]
+    of_grid = [sluice.IndexList([0, 1, 2, 3]), sluice.IndexList([2, 3, 4, 5])] if trigger else own
+    writers = [client.writer("s", rank, run="model") for rank in range(2)]
+
+    def put_step(step: int) -> None:
+        for writer, cells, grid in zip(writers, own, of_grid, strict=True):
+            if step == 0:
+                writer.put(step, {"depth": 1.0 * grid.indices}, LAYOUT, start=grid, seal=False)
+            writer.put(step, {"t": np.ones(3)}, LAYOUT, start=cells)
+
+    assert isinstance(error_of(lambda: put_step(0)), sluice.errors.OverlapError) == trigger
+    client.abort("s", 0)
+    if error_of(lambda: put_step(1)) is None:
+        depth = client.reader("s", "g").next()["depth"][:]
+        expect((depth == np.arange(6)).all(), f"step 1 had no error, and its depth is {depth}")

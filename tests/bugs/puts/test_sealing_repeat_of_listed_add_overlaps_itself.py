@@ -1,0 +1,40 @@
+"""A sealing put that repeats a draft's add against an index list is said to overlap itself.
+
+A rank's draft has saved its adds, but not its seal. The rank starts again, and repeats them with
+plain puts, of which the last one seals.
+
+Cause: `StepLists::CheckLists` in src/client/tables/tables.cpp adds the put's own table unless the
+step has a table of the same layout. An add that was stored in a series shares that one's table,
+under another layout, so it is counted twice.
+
+Rule: the ledger says whether the commit adds a put, and the check goes by that, not by layouts.
+"""
+
+import numpy as np
+
+import sluice
+from lab import Lab, error_of, expect, open_bug
+
+
+@open_bug("sealing_repeat_of_listed_add_overlaps_itself")
+def test_sealing_repeat_of_listed_add_overlaps_itself(lab: Lab, trigger: bool) -> None:
+    client = lab.up().connect()
+    arrays = [sluice.Array(name, "float32", 10) for name in "uv"]
+    layout = sluice.Declaration([*arrays, sluice.Array("t", "f8", 100_000)], consumers={"g": 1})
+    cells = sluice.IndexList([3, 1, 5])
+    u = sluice.Piece("u", np.ones(3, "float32"), cells)
+    v = sluice.Piece("v", np.ones(3, "float32"), cells if trigger else sluice.IndexList([3, 1, 6]))
+    t = sluice.Piece("t", np.ones(100_000))
+
+    writer = client.writer("s", run="model")
+    draft = writer.begin(0, layout)
+    for piece in u, v, t:  # The last is large, so all three are saved.
+        draft.add([piece])
+    draft.drop()
+    writer.detach()
+
+    writer = client.writer("s", run="model")
+    for piece in t, u:
+        writer.put(0, [piece], layout, seal=False)
+    error = error_of(lambda: writer.put(0, [v], layout))
+    expect(error is None, f"an identical repeat is refused: {error}")

@@ -1,0 +1,45 @@
+"""Small non-blocking puts make a second copy of nearly all of a rank's step.
+
+The model follows docs/many-calls.md: "start them all, and then wait for them".
+
+Cause: `MayLinger` in src/client/client.cpp lets up to 2 MiB of puts be copied into bundles, and
+then sets its count back to 0 at the first put that does not linger. Nothing counts the bundles that
+are still in the writer's queue, so ten puts in eleven are copied, without end.
+
+Rule: count the bytes of a writer's bundles until they have ended, and copy no more past the bound.
+"""
+
+import pytest
+
+from lab import Lab, expect, open_bug
+
+MODEL = """
+    def resident():
+        lines = open("/proc/self/status").read().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024
+
+    fields = [np.random.default_rng(n).random({cells}, "float32") for n in range({count})]
+    arrays = [sluice.Array(f"v{{n}}", "float32", {cells}) for n in range({count})]
+    layout = sluice.Declaration(arrays, consumers={{"g": 1}}, queue_limit={queue_limit})
+    writer = client.writer("s")
+    writer.put(0, [], layout)
+    before = resident()
+    print(flush=True)
+    puts = [writer.start_put(1, {{f"v{{n}}": a}}, layout, seal=False) for n, a in enumerate(fields)]
+    client.reader("s", "g").next().release()
+    for put in puts:
+        put.wait()
+    writer.put(1, [], layout)
+    print(resident() - before)
+"""
+
+
+@open_bug("started_puts_copy_the_whole_step")
+@pytest.mark.parametrize("queue_limit", [1, 0])
+def test_started_puts_copy_the_whole_step(lab: Lab, trigger: bool, queue_limit: int) -> None:
+    lab.up("--memory", "1GiB")
+    cells = 50_000 if trigger else 150_000
+    count = (250 << 20) // (4 * cells)
+    rank = lab.rank(MODEL.format(cells=cells, count=count, queue_limit=queue_limit))
+    grown = int(rank.stdout.readline())
+    expect(grown < 64, f"a step of 250 MiB took {grown} MiB more of the rank's memory")
