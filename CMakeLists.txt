@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Sluice VERSION 0.6.0 LANGUAGES C CXX DESCRIPTION "Staging buffers for coupled simulations")
+project(Sluice VERSION 0.7.0 LANGUAGES C CXX DESCRIPTION "Staging buffers for coupled simulations")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -60,13 +60,6 @@ void AddResourceFlags(CLI::App& app, Options& options) {
   };
   add("--memory", options.memory, "A bound on its whole process [default: a share of the machine]")
       ->transform(Size(node::kMinMemoryBytes));
-  // Job scripts of earlier releases may still give it.
-  app.add_option_function<std::string>(
-         "--ledger-memory",
-         [](const std::string& /*size*/) {
-           Say("sluice: --ledger-memory has no effect any more: the ledger borrows what it needs");
-         })
-      ->group("");
   add("--flash", options.flash, "Room for spilled steps [default: 0, no spilling]")
       ->transform(Size());
   add("--flash-rate", options.flash_bytes_per_s, "A cap on its flash traffic, like 200MiB/s")

@@ -7,7 +7,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 declare -A commits=([0.1.0]=08ccc9f32f0e [0.2.0]=efe14e7685f4 [0.3.0]=f2b4145b9756 [0.4.0]=012d7dd57744
-  [0.5.0]=7952e1eed4b4)
+  [0.5.0]=7952e1eed4b4 [0.6.0]=16253240dbef)
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/sluice/releases
 
 # build VERSION FOLDER

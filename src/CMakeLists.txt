@@ -35,7 +35,7 @@ sluice_layer(dataset sluice_client ${CMAKE_DL_LIBS})
 
 if(NOT SLUICE_CLIENT_ONLY)
   sluice_layer(core sluice_protocol sluice_node_fmt)
-  sluice_layer(migration sluice_core sluice_ledger5)
+  sluice_layer(migration sluice_core sluice_ledger6)
   sluice_layer(consensus sluice_io deps::raft sluice_node_fmt)
   sluice_layer(store sluice_summary sluice_node_fmt)
   sluice_layer(port sluice_store)

@@ -7,7 +7,7 @@
 namespace sluice::consensus {
 namespace {
 
-constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 5};
+constexpr io::RecordFormat kFormat{LogFile::kName, 0x474F4C4349554C53 /* "SLUICLOG" */, 6};
 
 template <class Record>
 void AddRecord(const Record& record, Entries entries, Bytes& out) {

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "core/streams/portable.h"
-#include "ledger5/core/ledger.h"
-#include "ledger5/migration/migration.h"
+#include "ledger6/core/ledger.h"
+#include "ledger6/migration/migration.h"
 #include "migration/convert.h"
 
 namespace sluice::migration {
 namespace {
 
-constexpr std::byte kSealedFormat{5};
+constexpr std::byte kSealedFormat{6};
 
 tl::unexpected<Error> FailAs(const old::Error& error) {
   return Fail(Error{static_cast<Code>(error.code), error.message});

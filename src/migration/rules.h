@@ -5,11 +5,11 @@
 #include <initializer_list>
 
 #include "core/records/state.h"
-#include "ledger5/core/records/state.h"
+#include "ledger6/core/records/state.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger5;
+namespace old = sluice_ledger6;
 
 // For each stream's record: one in use, a dormant one, or the portable one of an export.
 using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
@@ -19,14 +19,7 @@ using StreamRule = void (*)(const old::core::Stream& was, core::Stream& stream);
 // `was` has no lookups, such as a step's declaration() and tiles().
 using StateRule = void (*)(const old::core::State& was, core::State& state);
 
-void NameRuns(const old::core::State& was, core::State& state);
-
-void NoteUnlistedLoss(const old::core::Stream& was, core::Stream& stream);
-
-void NoteGroupSizes(const old::core::Stream& was, core::Stream& stream);
-void VoidReleasesOfOtherSizes(const old::core::State& was, core::State& state);
-
-inline const std::initializer_list<StreamRule> kStreamRules{NoteUnlistedLoss, NoteGroupSizes};
-inline const std::initializer_list<StateRule> kStateRules{NameRuns, VoidReleasesOfOtherSizes};
+inline const std::initializer_list<StreamRule> kStreamRules{};
+inline const std::initializer_list<StateRule> kStateRules{};
 
 }  // namespace sluice::migration

@@ -9,11 +9,11 @@
 #include <boost/core/demangle.hpp>
 
 #include "base/codec.h"
-#include "ledger5/base/codec.h"
+#include "ledger6/base/codec.h"
 
 namespace sluice::migration {
 
-namespace old = sluice_ledger5;
+namespace old = sluice_ledger6;
 
 // A value without its type, so that the code is compiled for each type and not for each pair.
 class OldValue {

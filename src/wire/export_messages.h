@@ -13,7 +13,7 @@
 namespace sluice::wire {
 
 // The ledger's format in which this release decodes a stream's record.
-inline constexpr std::byte kRecordFormat{6};
+inline constexpr std::byte kRecordFormat{7};
 
 // Answered at once by a StreamImage, which has all that was committed before.
 struct ReadStream {

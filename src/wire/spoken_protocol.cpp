@@ -5,7 +5,7 @@
 
 namespace sluice::wire {
 
-Versions SpokenVersions() { return {.clients = {5, 5}, .peers = 6}; }
+Versions SpokenVersions() { return {.clients = {6, 6}, .peers = 7}; }
 
 }  // namespace sluice::wire
 

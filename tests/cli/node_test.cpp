@@ -239,7 +239,6 @@ TEST_F(Nodes, RefuseOtherStripesOnARestart) {
     return Process(InJob("100", node + " " + options)).Wait();
   };
   EXPECT_TRUE(Exits(restart("--parity 2"), 1, {"other stripes (8+1)"}));
-  EXPECT_TRUE(Exits(restart("--parity 2 --ledger-memory 20M"), 1, {"has no effect"}));
 }
 
 TEST_F(Nodes, DoNotFoundAnewOverTheirDataWhileTheKeyIsMissing) {

@@ -24,6 +24,10 @@
 #include "ledger5/core/catalogs/contents.h"
 #include "ledger5/migration/migration.h"
 #include "ledger5/migration/structure.h"
+#include "ledger6/core/budget/dormancy.h"
+#include "ledger6/core/catalogs/contents.h"
+#include "ledger6/migration/migration.h"
+#include "ledger6/migration/structure.h"
 #include "migration/migration.h"
 #include "migration/stored.h"
 #include "migration/structure.h"
@@ -36,6 +40,7 @@ namespace {
 namespace ledger3 = sluice_ledger3;
 namespace ledger4 = sluice_ledger4;
 namespace ledger5 = sluice_ledger5;
+namespace ledger6 = sluice_ledger6;
 namespace v1 = ledger3::migration::v1;
 namespace v2 = ledger3::migration::v2;
 
@@ -47,10 +52,12 @@ void ExpectSame(const T& is, const auto& was) {
 // Only the next ledger knows which of an earlier one's fields are not saved.
 template <class Was>
 void ExpectSamePlacements(const core::Placements& is, const Was& was) {
-  if constexpr (std::is_same_v<Was, ledger5::core::Placements>) {
+  if constexpr (std::is_same_v<Was, ledger6::core::Placements>) {
     ExpectSame(is, was);
+  } else if constexpr (std::is_same_v<Was, ledger5::core::Placements>) {
+    ExpectSame(is, ledger6::migration::OldValue(was).As<ledger6::core::Placements>());
   } else if constexpr (std::is_same_v<Was, ledger4::core::Placements>) {
-    ExpectSame(is, ledger5::migration::OldValue(was).As<ledger5::core::Placements>());
+    ExpectSamePlacements(is, ledger5::migration::OldValue(was).As<ledger5::core::Placements>());
   } else {
     ExpectSamePlacements(is, ledger4::migration::OldValue(was).As<ledger4::core::Placements>());
   }

@@ -6,7 +6,7 @@
 
 #include <boost/algorithm/hex.hpp>
 
-#include "ledger5/protocol/declaration.h"
+#include "ledger6/protocol/declaration.h"
 #include "migration/convert.h"
 #include "protocol/declaration.h"
 
@@ -44,9 +44,9 @@ TEST(Structure, NeverDropsOrCutsAFieldOfAPlainStruct) {
   EXPECT_DEATH(std::ignore = OldValue(std::string("3")).As<int>(), "does not fit");
 }
 
-// Release 0.5.0 wrote these, which between them set every field of its state.
+// Release 0.6.0 wrote these, which between them set every field of its state.
 TEST(Structure, EveryFieldOfTheSealedStateFitsTheOneInItsPlace) {
-  std::ifstream file(SLUICE_STORED "/ledger-state-5.hex");
+  std::ifstream file(SLUICE_STORED "/ledger-state-6.hex");
   std::size_t examples = 0;
   for (std::string hex; file >> hex; ++examples) {
     const std::string raw = boost::algorithm::unhex(hex);

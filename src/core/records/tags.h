@@ -13,7 +13,7 @@ struct Stream;
 struct StagedStep;
 
 // Covers the encodings of State and of Batch, and the rules. A snapshot's first byte.
-inline constexpr std::byte kLedgerFormat{6};
+inline constexpr std::byte kLedgerFormat{7};
 
 }  // namespace sluice::core
 

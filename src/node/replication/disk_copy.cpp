@@ -16,7 +16,7 @@ namespace {
 // The first record is a Head, and the second a snapshot. Then each append is a record of encoded
 // entries, and another Head.
 constexpr std::size_t kFirstEntries = 2;
-constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 5};
+constexpr io::RecordFormat kFormat{DiskCopy::kName, 0x5950434349554C53 /* "SLUICCPY" */, 6};
 // Each record is a Note, and the last one counts.
 constexpr io::RecordFormat kNoteFormat{DiskCopy::kNoteName, 0x544F4E4349554C53 /* "SLUICNOT" */, 1};
 

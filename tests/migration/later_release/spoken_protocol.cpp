@@ -5,7 +5,7 @@
 
 namespace sluice::wire {
 
-Versions SpokenVersions() { return {.clients = {5, 6}, .peers = 7}; }
+Versions SpokenVersions() { return {.clients = {6, 7}, .peers = 8}; }
 
 }  // namespace sluice::wire
 
