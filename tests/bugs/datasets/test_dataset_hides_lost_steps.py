@@ -1,4 +1,4 @@
-"""R8, R11, and docs/recovery.md: a loss is told, and only an archive with every step is joined.
+"""A loss is told, and only an archive with every step is joined.
 
 The archive has steps 0 to 4, and steps 5 to 7 wait for it when all hosts reboot. The model goes on
 from its checkpoint at step 8. `sluice archive` exits with 6 for the lost steps, and nobody has

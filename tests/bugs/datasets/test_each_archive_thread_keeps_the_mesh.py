@@ -36,7 +36,7 @@ def test_each_archive_thread_keeps_the_mesh(lab: Lab, trigger: bool) -> None:
             with client.writer("s", rank) as writer:
                 for step in range(2):
                     values = {"u": (cells % 1000 + step).astype("float32")}
-                    writer.put(step, values, declared, start=(start,))
+                    writer.put(step, values, declared, start=(start,))  # type: ignore[arg-type]
 
     # A child of this process would count its parent's memory too.
     measure = (

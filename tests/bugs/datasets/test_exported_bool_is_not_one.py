@@ -24,5 +24,5 @@ def test_exported_bool_is_not_one(lab: Lab, trigger: bool) -> None:
         flags = np.array([255, 0, 1], "uint8").view(bool)
         model.put(0, {"wet": flags}, sluice.Declaration([wet], consumers={"g": 1}))
     cluster.sluice("export", "--to", "saved").must()
-    read = xarray.open_zarr("saved", group="s/0", consolidated=False, chunks=None)["wet"]
+    read = xarray.open_zarr("saved", group="s/0", consolidated=False, chunks=None)["wet"]  # type: ignore[no-untyped-call]
     expect(int(read.sum()) == 2, f"two cells are true, and xarray has {read.values}")

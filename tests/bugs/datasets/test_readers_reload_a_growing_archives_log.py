@@ -38,7 +38,7 @@ def test_readers_reload_a_growing_archives_log(lab: Lab, trigger: bool) -> None:
         [sluice.Array("u", "float32", (16,), dims=("x",))], consumers={"archive": 1}
     )
     log = Path("out/.sluice/log/steps.jsonl")
-    with open("archive.log", "wb") as told:
+    with (lab.folder / "archive.log").open("wb") as told:
         lab.spawn(SLUICE, "archive", "--to", "out", "s", stdout=told)
 
     def await_saved(step: int) -> None:

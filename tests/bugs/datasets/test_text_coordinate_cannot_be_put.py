@@ -32,6 +32,6 @@ def test_text_coordinate_cannot_be_put(lab: Lab, trigger: bool) -> None:
     gauges = xr.Dataset({"level": ("station", [1.0, 2.0]), "name": ("station", ["Hoy", "Ayr"])})
     if trigger:
         gauges = gauges.set_coords("name")
-    refusal = error_of(lambda: client.writer("s").put(0, gauges, LAYOUT))
+    refusal = error_of(lambda: client.writer("s").put(0, gauges, LAYOUT))  # type: ignore[arg-type]
     expect(not refusal, refusal)
     assert client.reader("s", "maps").next()["name"][1].tobytes() == b"Ayr\0"

@@ -32,7 +32,7 @@ def test_running_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None:
 
     def unreadable() -> list[int]:
         observer = client.observer("s", timeout=10)
-        return [n for n in range(STEPS) if error_of(lambda n=n: observer.open(n)["a"][:])]
+        return [n for n in range(STEPS) if error_of(lambda: observer.open(n)["a"][:])]  # noqa: B023
 
     saved = {file: file.read_bytes() for node in range(NODES) for file in spill_files(lab, node)}
     copies = {}
@@ -40,7 +40,7 @@ def test_running_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None:
         copies[file] = os.open(f"{file}.copy", os.O_WRONLY | os.O_CREAT, 0o600)
         os.write(copies[file], contents[: len(contents) // 3] if trigger else contents)
         os.truncate(copies[file], len(contents))
-        os.rename(f"{file}.copy", file)
+        file.with_name(f"{file.name}.copy").rename(file)
     unreadable()
     eventually(lambda: sum(file.exists() for file in saved) < len(saved) / 2, 10)
     for file, copy in copies.items():

@@ -3,10 +3,12 @@
 import dataclasses
 import sys
 import textwrap
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lab import SLUICE, Cluster, Outcome, run
 
@@ -100,19 +102,19 @@ def stream_of(path: str = "his.nc") -> str:
     return str(Path(path).absolute())
 
 
-def in_stream(cluster: Cluster, name: str = "u", stream: str = "") -> list[np.ndarray]:
+def in_stream(cluster: Cluster, name: str = "u", stream: str = "") -> list[NDArray[Any]]:
     """That array of each complete step."""
     with cluster.connect() as client:
         observer = client.observer(stream or stream_of())
         return [np.array(observer.open(step)[name][...]) for step in observer.steps()]
 
 
-def firsts(arrays: Sequence[np.ndarray]) -> list[float]:
+def firsts(arrays: Iterable[NDArray[Any]]) -> list[float]:
     return [float(np.ravel(array)[0]) for array in arrays]
 
 
-def in_archive(name: str = "u", store: str = "out/his.zarr") -> np.ndarray:
+def in_archive(name: str = "u", store: str = "out/his.zarr") -> NDArray[Any]:
     import xarray
 
-    with xarray.open_zarr(store, decode_times=False) as dataset:
-        return dataset[name].values
+    with xarray.open_zarr(store, decode_times=False) as dataset:  # type: ignore[no-untyped-call]
+        return np.asarray(dataset[name].values)

@@ -172,8 +172,9 @@ def launch(script: str, *options: object) -> Outcome:
 
 def _brief(values: object) -> list[float]:
     """The distinct values if they are few, and otherwise their sum."""
-    distinct = np.unique(np.asarray(values))
-    return distinct.tolist() if distinct.size < 5 else [float(np.sum(values, dtype="f8"))]
+    array = np.asarray(values)
+    distinct: list[float] = np.unique(array).tolist()
+    return distinct if len(distinct) < 5 else [float(array.sum(dtype="f8"))]
 
 
 def real_records(path: str = "real/his.nc") -> list[dict[str, list[float]]]:

@@ -30,7 +30,7 @@ def test_crashed_stream_loses_its_room(lab: Lab, trigger: bool) -> None:
         cluster.await_status(lambda now: now["streams"][0]["lost_count"])
     other, layout = client.writer("other"), declaration(SMALL, open_steps=12)
     step = 0
-    while not error_of(lambda: other.put(step, filled(SMALL, step), layout, timeout=6)):
+    while not error_of(lambda: other.put(step, filled(SMALL, step), layout, timeout=6)):  # noqa: B023
         step += 1
     client.abort("other", step)
     restarted = client.writer("c")

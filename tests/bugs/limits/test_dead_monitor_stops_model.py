@@ -34,5 +34,5 @@ def test_dead_monitor_stops_model(
     for monitor in monitors:
         monitor.kill()
     for step in range(processes, processes + 3):
-        error = error_of(lambda step=step: model.put(step, filled(size, step), layout, timeout=20))
+        error = error_of(lambda: model.put(step, filled(size, step), layout, timeout=20))  # noqa: B023
         expect(error is None, error)

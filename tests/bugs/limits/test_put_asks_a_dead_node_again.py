@@ -15,7 +15,8 @@ WRITER = """
     writer = client.writer("s", 0)
     print("open", flush=True)
     input()
-    put = writer.start_put(0, filled(256 * KIB), declaration(256 * KIB, participants=1), timeout=None)
+    layout = declaration(256 * KIB, participants=1)
+    put = writer.start_put(0, filled(256 * KIB), layout, timeout=None)
     def is_dialling():
         rows = [row.split() for row in open("/proc/self/net/tcp")]
         return any(row[2].endswith(":{port:04X}") and row[2][:8] in {lost} for row in rows)

@@ -43,7 +43,7 @@ def test_reordered_repeat_freezes_every_node(lab: Lab, trigger: bool) -> None:
         step, longest = 0, 0.0
         while not all(repeat.done() for repeat in repeats):
             began = time.monotonic()
-            assert error_of(lambda: other.put(step, filled(10), declaration(10))) is None
+            assert error_of(lambda: other.put(step, filled(10), declaration(10))) is None  # noqa: B023
             reader.next().release()
             step, longest = step + 1, max(longest, time.monotonic() - began)
     print([repeat.exception() for repeat in repeats])

@@ -64,7 +64,7 @@ def cost_of_steps(cluster: Nodes, stream: str) -> float:
         ranks = [pool.submit(read, rank) for rank in range(READERS)]
         ranks += [pool.submit(write, rank) for rank in range(WRITERS)]
         for rank in ranks:
-            rank.add_done_callback(lambda done: done.exception() and meeting.abort())
+            rank.add_done_callback(lambda done: meeting.abort() if done.exception() else None)
         for rank in ranks:
             rank.result()
     return marks[-1] - marks[0]

@@ -71,7 +71,7 @@ def test_fortran_chunking_crashes_model(lab: Lab, trigger: bool, how: str) -> No
     cluster = lab.up("--nodes", 3, "--flash", 0)
     launch = cluster.sluice("run", "--netcdf", "his.nc", "--archive", "out", "--", "./model", call)
     expect(launch.code == 0, f"the model ended with {launch.code}")
-    assert xarray.open_zarr("out/his.zarr")["sst"].values.tolist() == [[1, 2, 3, 4]]
+    assert xarray.open_zarr("out/his.zarr")["sst"].values.tolist() == [[1, 2, 3, 4]]  # type: ignore[no-untyped-call]
     if reads:
         reader = cluster.sluice("run", "--netcdf", "--", "./model", "reader")
         expect(reader.code == 0, f"the reader ended with {reader.code}")

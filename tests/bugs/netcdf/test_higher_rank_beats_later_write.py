@@ -2,7 +2,7 @@
 
 In independent mode rank 1 writes a first guess of a small variable. After ncmpi_end_indep_data and
 a barrier, rank 0 writes the final value. The real file has the final one: the times 0, 1 and 2. The
-steps have the guess, -1, and the launch exits with 0. W18 limits only variables of over 1 KiB.
+steps have the guess, -1, and the launch exits with 0. Only variables of over 1 KiB are limited.
 
 Cause: Shares::Exchange (layer/shares.cpp) gathers the small writes since the last exchange in the
 order of the ranks, and File::Exchange applies them so. Neither ncmpi_end_indep_data nor a barrier

@@ -36,7 +36,8 @@ def test_launch_ignores_signals_without_cluster(
     cluster = lab.up("--nodes", 3, "--flash", 0)
     words = (SLUICE, "run", "--netcdf", "his.nc", "--archive", "out", "--", sys.executable, "-c")
     launch = lab.spawn(*words, MODEL, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    assert launch.stdin and launch.stdout
+    assert launch.stdin
+    assert launch.stdout
     model = Path("/proc", launch.stdout.readline().decode().strip())
     log = Path("out/archive.log")
     wait_until(lambda: log.exists() and "step 1" in log.read_text(), "both records are archived")

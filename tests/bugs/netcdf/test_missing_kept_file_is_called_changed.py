@@ -11,8 +11,6 @@ asking whether the file exists, and `Place::ReopenKeptFile` then fails the launc
 Rule: a stub beside no file is no stub.
 """
 
-import os
-
 from lab import Lab, expect, open_bug
 from lab.netcdf_models import UNREAD, firsts, in_stream, launch
 
@@ -33,7 +31,7 @@ def test_missing_kept_file_is_called_changed(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     options = (*UNREAD, "--keep-files") if trigger else UNREAD
     assert launch(MODEL.format([1, 2]), *options).must().text == "2\n"
-    os.rename("his.nc", "leg1.nc")
+    (lab.folder / "his.nc").rename("leg1.nc")
     ended = launch(MODEL.format([3, 4]), *options)
     assert firsts(in_stream(cluster)) == [1, 2, 3, 4]
     expect((ended.text, ended.code) == ("2\n", 0), ended)

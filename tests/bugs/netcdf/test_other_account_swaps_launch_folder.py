@@ -74,6 +74,7 @@ def test_other_account_swaps_a_workers_step(lab: Lab, trigger: bool) -> None:
     tool = [*LATER, sys.executable, "-c", READ, "{file}"]
     options = ["--netcdf", "--cluster", home / "cluster"]
     worker = begin(lab, common, program, "work", "s", "maps", *options, "--", *tool)
+    assert worker.stdout
     if worker.stdout.readline():  # To refuse the folder is right too.
         swap(common, "mkdir -p $launch/1 && cp forged.nc $launch/1/s.nc && cp settings $launch")
     read = worker.communicate(b"\n")[0].strip()
@@ -98,6 +99,7 @@ def test_other_account_takes_a_models_records(lab: Lab, trigger: bool) -> None:
 
     model = [*LATER, sys.executable, "-c", WRITE, home / "his.nc", 42]
     launch = begin(lab, common, program, "run", *options, home / "cluster", "--", *model)
+    assert launch.stdout
     if launch.stdout.readline():
         swap(common, "mkdir -m 777 $launch && cp theirs/settings $launch")
     launch.communicate(b"\n")

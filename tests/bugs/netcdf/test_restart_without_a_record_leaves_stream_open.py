@@ -34,5 +34,5 @@ def test_restart_without_a_record_leaves_stream_open(lab: Lab, trigger: bool) ->
     means = firsts(in_archive())
     expect(
         (stream["closed"], means) == (True, [2.5, 5.5]),
-        f"the launch succeeded, the stream's `closed` is {stream['closed']}, and the means are {means}",
+        f"the launch succeeded, `closed` is {stream['closed']}, and the means are {means}",
     )

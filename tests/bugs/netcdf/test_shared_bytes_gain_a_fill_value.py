@@ -42,5 +42,5 @@ def test_shared_bytes_gain_a_fill_value(lab: Lab, trigger: bool) -> None:
     plainly(script).must()
     launch(script, "--archive", "out").must()
     assert xarray.open_dataset("real/his.nc")["cloud"].values[0, :3].tolist() == [255, 254, 253]
-    got = xarray.open_zarr("out/his.zarr")["cloud"].values[0, :3].tolist()
+    got = xarray.open_zarr("out/his.zarr")["cloud"].values[0, :3].tolist()  # type: ignore[no-untyped-call]
     expect(got == [255, 254, 253], got)

@@ -30,7 +30,7 @@ def test_stub_gives_records_that_were_overwritten(
 ) -> None:
     def job(name: str, *words: object) -> int:
         cluster = lab.up("--nodes", 3, name=name)
-        code = leg(*words).code
+        code = leg(*words).code  # type: ignore[arg-type]
         cluster.sluice("down", "--dir", cluster.folder, "--discard").must()
         return code
 

@@ -34,6 +34,7 @@ BODY = r"""
 def test_sync_passes_over_filled_records(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))
-    assert plainly(script).code == 5 and len(real_records()) == 2
+    assert plainly(script).code == 5
+    assert len(real_records()) == 2
     assert launch(script).code == 5
     expect(steps(cluster) == real_records(), steps(cluster))

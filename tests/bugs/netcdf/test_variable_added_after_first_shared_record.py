@@ -1,4 +1,4 @@
-"""Every complete record is saved when the sync returns, and W15 lets a first record wait only "for
+"""Every complete record is saved when the sync returns, and a first record may wait only "for
 the second, or for a sync".
 
 A model writes record 0 whole, defines another variable, writes record 1 whole with that one too,

@@ -40,6 +40,7 @@ def test_views_in_tmp_are_readable(lab: Lab, trigger: bool) -> None:
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
     )
+    assert tool.stdout
     assert tool.stdout.readline()
     found = run(*as_user(OTHER), "grep", "-rl", "CONFIDENTIAL", common, home)
     tool.communicate()

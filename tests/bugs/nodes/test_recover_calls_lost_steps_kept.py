@@ -64,5 +64,5 @@ def test_recover_calls_lost_steps_kept(lab: Lab, trigger: bool) -> None:
     cluster.sluice("forget").must()
 
     observer = cluster.connect().observer("s", timeout=30)
-    lost = [step for step in sorted(kept) if error_of(lambda: observer.open(step)["a"][:])]
+    lost = [step for step in sorted(kept) if error_of(lambda: observer.open(step)["a"][:])]  # noqa: B023
     expect(not lost, f"`recover` said that {sorted(kept)} would be kept, and {lost} are lost")

@@ -29,7 +29,8 @@ STEPS, SIZE, RANKS = 20, 8 * MIB, 3
 
 def analyse(cluster: Cluster, rank: int, importer: "subprocess.Popen[bytes]") -> list[object]:
     """After any error it opens a new reader, for as long as the import runs."""
-    client, seen = cluster.connect(), []
+    client = cluster.connect()
+    seen: list[object] = []
     while True:
         is_last_try = importer.poll() is not None
         try:
@@ -54,7 +55,8 @@ def test_resized_job_cannot_read_during_import(lab: Lab, trigger: bool) -> None:
             writer.put(step, filled(SIZE, step), declaration(SIZE, consumers={"analysis": ranks}))
     first.sluice("export", "--to", "saved").must()
     there = first.connect().reader("s", "analysis", 0, ranks=RANKS).next()
-    assert isinstance(there, sluice.Step) and there.number == 0
+    assert isinstance(there, sluice.Step)
+    assert there.number == 0
 
     second = lab.up("--nodes", 3, name="second")
     importer = lab.spawn(SLUICE, "import", "--from", "saved", "--wait", 20)

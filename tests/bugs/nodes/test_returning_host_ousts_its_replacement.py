@@ -46,7 +46,7 @@ def test_returning_host_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
             *("--memory", "64MiB"),
         )
         cluster.await_status(
-            lambda now: now["protected"] and now["nodes"][node]["host"] == f"h{host}"
+            lambda now: now["protected"] and now["nodes"][node]["host"] == f"h{host}"  # noqa: B023
         )
     for step in STEPS:
         cluster.put(step, noise(4 * MIB, step))

@@ -31,7 +31,8 @@ def test_adds_with_shared_coordinates_crawl(lab: Lab, trigger: bool) -> None:
             draft = writer.begin(0, layout)
             for pieces in puts:
                 draft.add(pieces)
-            return draft.seal(timeout=20)
+            draft.seal(timeout=20)
+            return
         for pieces in puts:
             writer.put(0, pieces, layout, seal=pieces is puts[-1], timeout=20)
 

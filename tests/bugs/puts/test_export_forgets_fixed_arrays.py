@@ -46,6 +46,6 @@ def test_export_forgets_fixed_arrays(lab: Lab, trigger: bool, grid: dict[str, ob
 
     client = second.connect()
     writer = client.writer("s")
-    refusal = error_of(lambda: writer.put(2, {"t": np.float64(2), **grid}, LAYOUT))
+    refusal = error_of(lambda: writer.put(2, {"t": np.float64(2), **grid}, LAYOUT))  # type: ignore[arg-type]
     got = None if refusal else client.observer("s").open(2)["grid"][...]
     expect(isinstance(refusal, sluice.errors.ConflictError), f"step 2 has the grid {got}")

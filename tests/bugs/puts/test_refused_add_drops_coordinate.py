@@ -33,6 +33,6 @@ def test_refused_add_drops_coordinate(lab: Lab, trigger: bool) -> None:
     with pytest.raises(sluice.errors.InvalidArgumentError), writer.begin(0, LAYOUT) as draft:
         draft.add({"x" if trigger else "level": np.array([10, 20])})
     with writer.begin(0, LAYOUT) as draft:
-        draft.add(xr.Dataset({"level": ("x", [1.0, 2.0])}, coords={"x": [10.0, 20.0]}))
+        draft.add(xr.Dataset({"level": ("x", [1.0, 2.0])}, coords={"x": [10.0, 20.0]}))  # type: ignore[arg-type]
     got = client.reader("s", "maps").next()["x"][...]
     expect(got.tolist() == [10, 20], f"the step has x = {got}")

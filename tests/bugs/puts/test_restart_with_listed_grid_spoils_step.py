@@ -33,10 +33,10 @@ def test_restart_with_listed_grid_spoils_step(lab: Lab, trigger: bool) -> None:
         writer = client.writer("s", rank, run="model")
         for step in steps:
             grid = {"depth": np.ones(3)} if step == steps[0] else {}
-            writer.put(step, {"t": np.full(3, 1.0 * step)} | grid, LAYOUT, start=start, seal=False)
+            writer.put(step, {"t": np.full(3, 1.0 * step)} | grid, LAYOUT, start=start, seal=False)  # type: ignore[arg-type]
             if is_killed and step == steps[-1]:
                 return
-            writer.put(step, {"u": np.full(3, 1.0 * step)}, LAYOUT, start=start)
+            writer.put(step, {"u": np.full(3, 1.0 * step)}, LAYOUT, start=start)  # type: ignore[arg-type]
         writer.close()
 
     run(0, [0, 1], is_killed=True)

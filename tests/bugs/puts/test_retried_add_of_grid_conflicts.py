@@ -49,5 +49,11 @@ def test_retried_add_of_grid_conflicts(lab: Lab, trigger: bool) -> None:
         time.sleep(4)  # Nothing tells a program that the add has timed out.
         cluster.resume(*THREE)
         cluster.await_protected()
-    error = error_of(lambda: (draft.add(MASK), draft.add(FIELD), draft.seal()))
+
+    def finish() -> None:
+        draft.add(MASK)
+        draft.add(FIELD)
+        draft.seal()
+
+    error = error_of(finish)
     expect(error is None, error)

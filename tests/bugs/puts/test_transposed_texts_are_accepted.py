@@ -29,7 +29,8 @@ LAYOUT = sluice.Declaration(
 @open_bug("transposed_texts_are_accepted")
 def test_transposed_texts_are_accepted(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
-    name, table = ("label", [["a", "b"], ["c", "d"]]) if trigger else ("number", [[1, 2], [3, 4]])
+    table: list[list[str]] | list[list[int]]
+    name, table = ("label", [["a", "b"], ["c", "d"]]) if trigger else ("number", [[1, 2], [3, 4]])  # type: ignore[list-item]
     transposed = xr.DataArray(np.array(table), dims=("x", "y"))
     writer = client.writer("s")
     refusal = error_of(lambda: writer.put(0, {name: transposed}, LAYOUT))

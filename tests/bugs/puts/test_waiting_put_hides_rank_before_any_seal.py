@@ -3,9 +3,9 @@
 A put that it has started, and does not wait for, is held up in another stream.
 
 Cause: `Attendance` (src/client/writing/attendance.h) lets any held-up put excuse a rank that has
-not begun the step. S14 promises that to an idle rank, which makes the same calls.
+not begun the step. That is promised to an idle rank, which makes the same calls.
 
-Rule: a put that nobody waits for excuses nobody. That would withdraw a part of S14.
+Rule: a put that nobody waits for excuses nobody. That would withdraw a part of that promise.
 """
 
 from lab import Lab, declaration, error_of, expect, filled, open_bug
