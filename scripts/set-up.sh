@@ -64,6 +64,12 @@ install_netcdf() {
   micromamba create -q -y -p "$PWD/build/deps/netcdf" -c conda-forge 'libnetcdf=4.10.*=nompi*' netcdf4 xarray
 }
 
+# Debian 12 has PnetCDF only for Open MPI.
+install_mpich() {
+  if [[ -x build/deps/mpich/bin/mpiexec ]] || ! command -v micromamba >/dev/null; then return; fi
+  micromamba create -q -y -p "$PWD/build/deps/mpich" -c conda-forge 'libpnetcdf=*=mpi_mpich*' 'mpich=4.*'
+}
+
 # Debian 12 has Zarr 2. Without this, archives are read only by that.
 install_zarr3() {
   if [[ -x build/deps/zarr3/bin/python ]] || ! command -v micromamba >/dev/null; then return; fi
@@ -89,6 +95,7 @@ if [[ $1 == test || $1 == lint ]]; then
   install_adios2
   install_adios2_python
   install_netcdf
+  install_mpich
   install_zarr3
   install_gfortran
   install_torch

@@ -87,6 +87,12 @@ STAND_BEFORE(nc__create, Alone, true, 0, 0,
              (path, mode, size, hint, id))
 STAND_BEFORE(nc__open, Alone, false, 0, 0,
              (const char* path, int mode, size_t* hint, int* id), (path, mode, hint, id))
+STAND_BEFORE(nc__create_mp, Alone, true, 0, 0,
+             (const char* path, int mode, size_t size, int base, size_t* hint, int* id),
+             (path, mode, size, base, hint, id))
+STAND_BEFORE(nc__open_mp, Alone, false, 0, 0,
+             (const char* path, int mode, int base, size_t* hint, int* id),
+             (path, mode, base, hint, id))
 // MPI's handles are integers or pointers, and both are passed in the same way.
 STAND_BEFORE(nc_create_par, Parallel, true, ranks, hints,
              (const char* path, int mode, uintptr_t ranks, uintptr_t hints, int* id),

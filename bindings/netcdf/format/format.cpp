@@ -276,6 +276,7 @@ int Arrive(int id) {
   const std::scoped_lock lock(Turn());
   Format& format = TheFormat();
   if (!format.arriving) return NC_ENOTNC;
+  format.arriving->real.LendStateTo(id);
   format.files[id] = std::move(format.arriving);
   return NC_NOERR;
 }

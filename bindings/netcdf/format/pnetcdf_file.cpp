@@ -3,6 +3,7 @@
 #include <netcdf.h>
 
 #include "base/text.h"
+#include "layer/mpich.h"
 #include "layer/symbols.h"
 #include "layer/types.h"
 
@@ -10,7 +11,6 @@ namespace sluice::netcdf::pnetcdf {
 namespace {
 
 constexpr int kBlockingTypedRead = 0x8 | 0x20 | 0x80;
-constexpr MpiHandle kMpichLong = 0x4c000807;
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
@@ -46,7 +46,7 @@ Result<Library> Library::Of(void* handle) {
   const void* own_long = ::dlsym(RTLD_DEFAULT, "ompi_mpi_long");
   if (own_long == nullptr) own_long = ::dlsym(handle, "ompi_mpi_long");
   library.types.emplace_back(
-      own_long != nullptr ? reinterpret_cast<MpiHandle>(own_long) : kMpichLong, DType::kInt64);
+      own_long != nullptr ? reinterpret_cast<MpiHandle>(own_long) : mpich::kLong, DType::kInt64);
   return library;
 }
 

@@ -11,6 +11,7 @@ struct OpenFile {
   int id;
   int inner_id;
   const NC_Dispatch* calls;
+  void* state;  // The format's own.
 };
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
@@ -48,6 +49,14 @@ Result<RealFile> RealFile::Of(const Library& library, int id, bool is_defining) 
   }
   RealFile file(library, id, *open->calls, is_defining);
   return file.Checked(open->calls->inq_format(id, &file.format_)).map([&] { return file; });
+}
+
+void RealFile::LendStateTo(int id) const {
+  void* own = nullptr;
+  void* other = nullptr;
+  Check(library_->check_id(id_, &own) == NC_NOERR && library_->check_id(id, &other) == NC_NOERR,
+        "both files are open");
+  static_cast<OpenFile*>(other)->state = static_cast<const OpenFile*>(own)->state;
 }
 
 int RealFile::Redefine() {

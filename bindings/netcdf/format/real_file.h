@@ -39,6 +39,10 @@ class RealFile final : public Skeleton {
   [[nodiscard]] int format() const { return format_; }
   [[nodiscard]] bool is_defining() const { return is_defining_; }
 
+  // Some of netCDF's entries, such as Fortran's for chunks, pass by the dispatch table, and work on
+  // a file's state themselves. For the file `id`, they then work on this one's.
+  void LendStateTo(int id) const;
+
   // These give netCDF's status.
   [[nodiscard]] int Redefine();
   // A classic file would write out the fill values of its variables, unless `fills` is false.

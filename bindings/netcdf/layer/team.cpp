@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "layer/mpich.h"
 #include "layer/symbols.h"
 
 namespace sluice::netcdf {
@@ -55,12 +56,12 @@ Result<std::unique_ptr<Team>> Team::Of(void* library, MpiHandle communicator) {
     team->sum_ = AddressOf(library, "ompi_mpi_op_sum");
     team->max_ = AddressOf(library, "ompi_mpi_op_max");
   } else if (std::ranges::any_of(std::array{"MPICH", "MVAPICH", "Intel(R) MPI"}, is_named) &&
-             (communicator >> 26U & 0xFU) == 1) {  // As all its communicators are marked.
-    team->byte_ = 0x4c00010d;
-    team->number_ = 0x4c00003e;
-    team->null_type_ = 0x0c000000;
-    team->sum_ = 0x58000003;
-    team->max_ = 0x58000001;
+             mpich::IsCommunicator(communicator)) {
+    team->byte_ = mpich::kByte;
+    team->number_ = mpich::kUint64;
+    team->null_type_ = mpich::kNullType;
+    team->sum_ = mpich::kSum;
+    team->max_ = mpich::kMax;
   } else {
     return Fail(Code::kSystem,
                 "the program's MPI is neither Open MPI nor one with MPICH's interface");

@@ -1,21 +1,11 @@
-"""A Fortran model that sets or asks for a variable's chunks dies of SIGSEGV under the layer.
-
-Cause: netCDF-Fortran calls netCDF's nc_def_var_chunking_ints, nc_inq_var_chunking_ints,
-nc_set_var_chunk_cache_ints and nc_get_var_chunk_cache_ints. These four are in libhdf5/hdf5var.c, do
-not go through the dispatch table, and take the file's `dispatchdata` for HDF5's. For the layer's
-user-defined format (FillTable in bindings/netcdf/format/format.cpp) that is a null pointer, and
-bindings/netcdf/preload.c does not intercept them.
-
-Rule: every entry of libnetcdf that takes a file's id and passes by the dispatch table is
-intercepted, and sent through the table. A test should call everything that libnetcdff imports.
-"""
+"""A Fortran program may set and ask for a variable's chunks under the layer."""
 
 from pathlib import Path
 
 import pytest
 import xarray
 
-from lab import Lab, expect, open_bug, run, shell
+from lab import Lab, expect, run, shell
 
 MODEL = """
 program model
@@ -56,7 +46,6 @@ end program
 """
 
 
-@open_bug("fortran_chunking_crashes_model")
 @pytest.mark.parametrize(
     "how", ["chunksizes", "def_var_chunking", "cache_size", "inquire", "reader"]
 )
