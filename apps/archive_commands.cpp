@@ -53,7 +53,7 @@ Instant WhenStarted() {
 
 CLI::Validator PeriodOrSteps() {
   const auto check = [](std::string& typed) -> std::string {
-    if (archive::SpanCalled(typed) || Number(1, INT32_MAX)(typed).empty()) return "";
+    if (dataset::SpanCalled(typed) || Number(1, INT32_MAX)(typed).empty()) return "";
     return Quoted(typed) + " is neither day, month, year nor a number of steps from 1 on";
   };
   return {check, "PERIOD"};
@@ -170,7 +170,7 @@ class Archive {
             "another, run a second archive with its own --to and --group");
       }
       recipe_.statistics.push_back(statistic);
-      recipe_.span = archive::SpanCalled(period);
+      recipe_.span = dataset::SpanCalled(period);
       if (!recipe_.span) recipe_.period = std::stoull(period);
     }
     if (recipe_.span && (recipe_.period_start || !recipe_.takes_coordinates)) {
@@ -199,7 +199,7 @@ class Convert {
     app.add_option_function<std::string>(
            "--per",
            [this](const std::string& typed) {
-             choices_.per = archive::SpanCalled(typed);
+             choices_.per = dataset::SpanCalled(typed);
              if (!choices_.per) throw CLI::ValidationError("--per takes day, month or year");
            },
            "A file for each day, month or year, with the date in its name")

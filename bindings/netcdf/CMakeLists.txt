@@ -15,7 +15,7 @@ elseif(SLUICE_SANITIZER)
 endif()
 
 file(GLOB sources CONFIGURE_DEPENDS layer/* format/*)
-add_library(sluice_netcdf_layer MODULE ${sources} ${PROJECT_SOURCE_DIR}/src/archive/time/calendar.cpp)
+add_library(sluice_netcdf_layer MODULE ${sources})
 sluice_unity(sluice_netcdf_layer)
 target_include_directories(sluice_netcdf_layer SYSTEM PRIVATE ${SLUICE_NETCDF_INCLUDE_DIR})
 target_link_libraries(sluice_netcdf_layer PRIVATE sluice_netcdf_settings sluice_core ${CMAKE_DL_LIBS})

@@ -4,14 +4,14 @@
 #include <filesystem>
 
 #include "archive/crew.h"
-#include "archive/time/calendar.h"
+#include "dataset/calendar.h"
 
 namespace sluice::convert {
 
 struct Choices {
   std::filesystem::path archive;
   std::filesystem::path to;
-  std::optional<archive::Span> per{};  // Each period then has a file, with its date in the name.
+  std::optional<dataset::Span> per{};  // Each period then has a file, with its date in the name.
   int deflate = 1;                     // As in zlib.
   bool follow = false;                 // Until the archive's stream ends.
   bool replace = false;                // Files that were not made from this archive.

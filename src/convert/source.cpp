@@ -57,7 +57,7 @@ Status Source::Read(const ArraySpec& array, std::span<const std::uint64_t> rows,
   return status;
 }
 
-Result<std::map<std::string, Rows>> Source::Split(std::optional<archive::Span> per) const {
+Result<std::map<std::string, Rows>> Source::Split(std::optional<dataset::Span> per) const {
   Rows all(whole_.rows());
   std::iota(all.begin(), all.end(), 0);
   const std::optional<archive::Clock> found = clock();
@@ -79,8 +79,8 @@ Result<std::map<std::string, Rows>> Source::Split(std::optional<archive::Span> p
   const Result<Bytes> times = read(*found->time);
   const Result<Bytes> dials = per && found->bounds != nullptr ? read(*found->bounds) : times;
   if (!times || !dials) return Fail(times ? dials.error() : times.error());
-  const Result<archive::TimeScale> time_scale = archive::TimeScaleOf(*found->time, arrays_);
-  const Result<archive::TimeScale> scale = archive::TimeScaleOf(found->dial(), arrays_);
+  const Result<dataset::TimeScale> time_scale = archive::TimeScaleOf(*found->time, arrays_);
+  const Result<dataset::TimeScale> scale = archive::TimeScaleOf(found->dial(), arrays_);
   if (per && (!scale || !time_scale)) return Fail(scale ? time_scale.error() : scale.error());
   std::map<std::string, Rows> files;
   for (const std::uint64_t row : all) {

@@ -30,7 +30,7 @@ class Source {
   [[nodiscard]] std::optional<archive::Clock> clock() const;
 
   // By what the file's name gains.
-  [[nodiscard]] Result<std::map<std::string, Rows>> Split(std::optional<archive::Span> per) const;
+  [[nodiscard]] Result<std::map<std::string, Rows>> Split(std::optional<dataset::Span> per) const;
   // The same `box` of each of the rows. `array` has no record axis.
   [[nodiscard]] Status Read(const ArraySpec& array, std::span<const std::uint64_t> rows,
                             const Box& box, std::byte* into) const;

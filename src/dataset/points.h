@@ -1,13 +1,16 @@
 // Walking through the points of a box.
 #pragma once
 
+#include <algorithm>
+
 #include "sluice/model.h"
 
 namespace sluice::dataset {
 
-// Visits the points of a box that is not empty, in C order.
+// Visits the points of a box, in C order.
 template <class Visit>
 void ForEachPoint(const Box& box, Visit visit) {
+  if (std::ranges::count(box.count, 0) > 0) return;
   for (Dims point = box.start;;) {
     visit(point);
     std::size_t axis = point.size();
@@ -35,6 +38,7 @@ inline std::uint64_t PlaceOf(const Dims& point, const Box& within) {
 template <class Visit>
 void ForEachRow(Box rows, Visit visit) {
   const std::uint64_t length = std::exchange(rows.count[rows.count.size() - 1], 1);
+  if (length == 0) return;
   ForEachPoint(rows, [&](const Dims& first) { visit(first, length); });
 }
 

@@ -1,6 +1,7 @@
 #include "dataset/roles.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include <boost/algorithm/string.hpp>
@@ -12,17 +13,12 @@
 namespace sluice::dataset {
 namespace {
 
-std::string TextCalled(const ArraySpec& array, std::string_view name) {
-  const Attribute* const found = FindAttribute(array.attributes, name);
-  return found != nullptr ? boost::trim_copy(boost::join(found->texts, " ")) : "";
-}
-
 std::vector<std::string> NamedBy(const ArraySpec& array) {
   std::vector<std::string> names = array.dims;
   for (const std::string_view attribute : {"coordinates", "bounds", "climatology", "grid_mapping",
                                            "cell_measures", "formula_terms", "geometry"}) {
     std::vector<std::string> words;
-    boost::split(words, TextCalled(array, attribute), boost::is_space());
+    boost::split(words, TextAttribute(array, attribute), boost::is_space());
     for (std::string& word : words) {
       // What precedes a colon is a keyword, but for a grid mapping.
       if (attribute == "grid_mapping" && word.ends_with(':')) word.pop_back();
@@ -32,18 +28,53 @@ std::vector<std::string> NamedBy(const ArraySpec& array) {
   return names;
 }
 
-// The higher, the likelier it is the step's own time. 0 if it cannot be.
-int RankAsTime(const ArraySpec& array) {
-  const std::string standard_name = TextCalled(array, "standard_name");
-  if (array.fixed || !array.shape.empty() || !(standard_name.empty() || standard_name == "time") ||
-      !boost::icontains(array.units + TextCalled(array, "units"), " since ")) {
-    return 0;
-  }
-  if (TextCalled(array, "axis") == "T") return 4;
-  return boost::iequals(array.name, "time") ? 3 : (standard_name.empty() ? 1 : 2);
+// The higher, the likelier it is the step's own time. 0 if it cannot be. Dates count for more than
+// any name, since a record's coordinate may only number the records of its file.
+int RankAsTime(const ArraySpec& array, std::string_view axis) {
+  if (array.dtype == DType::kText || IsComplex(array.dtype)) return 0;
+  const std::string standard_name = TextAttribute(array, "standard_name");
+  const bool is_axis = array.name == axis || (HasDates(array) && IsNamedAfterItsAxis(array));
+  const std::array signs{array.name == axis, TextAttribute(array, "axis") == "T",
+                         boost::iequals(array.name, "time"), standard_name == "time", is_axis};
+  const int named = static_cast<int>(signs.end() - std::ranges::find(signs, true));
+  constexpr int kDated = signs.size() + 1;
+  // Another standard name is that of a forecast's start, or the like.
+  if (!standard_name.empty() && standard_name != "time") return is_axis ? named : 0;
+  return HasDates(array) ? kDated + named : named;
 }
 
 }  // namespace
+
+std::string TextAttribute(const ArraySpec& array, std::string_view name) {
+  if (name == "units" && !array.units.empty()) return array.units;
+  const Attribute* const found = FindAttribute(array.attributes, name);
+  return found != nullptr ? boost::trim_copy(boost::join(found->texts, " ")) : "";
+}
+
+bool HasDates(const ArraySpec& array) {
+  const std::string units = TextAttribute(array, "units");
+  return boost::icontains(units, " since ") || boost::contains(units, " as %Y");
+}
+
+const ArraySpec* TimeAmong(std::span<const ArraySpec> arrays, std::string_view axis) {
+  const auto rank = [&](const ArraySpec& array) {
+    return array.fixed || geometry::Elements(array.shape) != 1 ? 0 : RankAsTime(array, axis);
+  };
+  const auto time = std::ranges::max_element(arrays, {}, rank);
+  if (time == arrays.end() || rank(*time) == 0) return nullptr;
+  // Beside an axis of many times, a lone date is only when the run began, or the like.
+  const auto is_likelier = [&](const ArraySpec& array) {
+    return axis.empty() && !array.fixed && IsNamedAfterItsAxis(array) && HasDates(array) &&
+           RankAsTime(array, axis) > rank(*time);
+  };
+  return std::ranges::any_of(arrays, is_likelier) ? nullptr : &*time;
+}
+
+std::optional<std::string> ToldAxisOf(const std::vector<Attribute>& step) {
+  const Attribute* const told = FindAttribute(step, kRecordDimension);
+  return told != nullptr && told->texts.size() == 1 ? std::optional(told->texts.front())
+                                                    : std::nullopt;
+}
 
 bool IsNamedAfterItsAxis(const ArraySpec& array) { return array.dims == std::vector{array.name}; }
 
@@ -89,14 +120,9 @@ std::string EditionOf(const std::string& array, Step since) {
 }
 
 std::optional<std::string> RecordAxisOf(const Declaration& step) {
-  const Attribute* const told = FindAttribute(step.attributes, "sluice_record_dim");
-  const auto time = std::ranges::max_element(step.arrays, {}, RankAsTime);
-  std::string name;
-  if (told != nullptr && told->texts.size() == 1) {
-    name = told->texts.front();
-  } else if (time != step.arrays.end() && RankAsTime(*time) > 0) {
-    name = time->name;
-  }
+  std::string name = ToldAxisOf(step.attributes).value_or("");
+  const ArraySpec* const time = name.empty() ? TimeAmong(step.arrays, "") : nullptr;
+  if (time != nullptr && HasDates(*time)) name = time->name;
   const auto takes_it = [&](const ArraySpec& array) {
     return std::ranges::count(array.dims, name) > 0 ||
            (array.name == name &&
@@ -108,11 +134,10 @@ std::optional<std::string> RecordAxisOf(const Declaration& step) {
 
 // CF goes by the units. The rest is for models that count seconds, or write dates as numbers.
 bool IsTime(const ArraySpec& array) {
-  const std::string standard_name = TextCalled(array, "standard_name");
-  return boost::icontains(array.units + TextCalled(array, "units"), " since ") ||
-         TextCalled(array, "axis") == "T" || !TextCalled(array, "climatology").empty() ||
-         standard_name == "time" || standard_name == "forecast_period" ||
-         boost::iequals(array.name, "time");
+  const std::string standard_name = TextAttribute(array, "standard_name");
+  return HasDates(array) || TextAttribute(array, "axis") == "T" ||
+         !TextAttribute(array, "climatology").empty() || standard_name == "time" ||
+         standard_name == "forecast_period" || boost::iequals(array.name, "time");
 }
 
 bool NamesBounds(const Attribute& attribute) {

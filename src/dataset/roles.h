@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "sluice/model.h"
@@ -14,6 +15,21 @@ using ArrayNames = std::set<std::string>;
 
 // On a fixed array's variable, it names the one that has its later values.
 inline constexpr const char* kReplacedAttribute = "sluice_replaced_by";
+
+// On a step that was a netCDF file's, it names the unlimited dimension. It is empty if the file had
+// none, and so is all in that one step.
+inline constexpr const char* kRecordDimension = "sluice_record_dim";
+// None unless the step with these attributes has that one.
+[[nodiscard]] std::optional<std::string> ToldAxisOf(const std::vector<Attribute>& step);
+
+// Empty if it has no such attribute. "units" are also those that it declares.
+[[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
+
+// Its units count from a date, or its digits spell one.
+[[nodiscard]] bool HasDates(const ArraySpec& array);
+// The one number that says when a step is, by which files are ordered, rows named and means dated.
+// It need not have dates. `axis` is the name of the record axis, or empty. Null if there is none.
+[[nodiscard]] const ArraySpec* TimeAmong(std::span<const ArraySpec> arrays, std::string_view axis);
 
 // A name for each axis, also if the array declares none.
 [[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);

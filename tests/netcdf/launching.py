@@ -117,7 +117,7 @@ def assert_same(
         assert len(steps) == (len(file.dimensions[axis]) if has_records else 1)
         if not steps:
             return
-        wanted = vars(file) | ({"sluice_record_dim": axis} if axis else {})
+        wanted = vars(file) | {"sluice_record_dim": axis or ""}
         got = dict(steps[-1].attrs)
         for name in ignored:
             wanted.pop(name, None)

@@ -66,13 +66,11 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
   Layout layout{{.participants = tile.count,
                  .fill_timeout = kFillTimeout,
                  .attributes = Without(header.attributes, tile.left_out)}};
-  if (header.record_dimension) {
-    std::vector<Attribute>& attributes = layout.declaration.attributes;
-    attributes = Without(std::move(attributes), {std::string(kRecordDimension)});
-    attributes.push_back(Attribute::Of(std::string(kRecordDimension),
-                                       header.dimensions[*header.record_dimension].name));
-  }
   const bool has_records = header.record_dimension.has_value();
+  std::vector<Attribute>& attributes = layout.declaration.attributes;
+  attributes = Without(std::move(attributes), {kRecordDimension});
+  attributes.push_back(Attribute::Of(
+      kRecordDimension, has_records ? header.dimensions[*header.record_dimension].name : ""));
   std::uint64_t shared_bytes = 0;
   for (const Variable& variable : header.variables) {
     ArraySpec& array = layout.declaration.arrays.emplace_back(ArrayOf(variable, header, tile));

@@ -1,13 +1,14 @@
 // How a file's variables appear in a step.
 #pragma once
 
+#include "dataset/roles.h"
 #include "layer/team.h"
 #include "layer/tiles.h"
 
 namespace sluice::netcdf {
 
 // The step's attribute that names the file's unlimited dimension.
-inline constexpr std::string_view kRecordDimension = "sluice_record_dim";
+using dataset::kRecordDimension;
 
 struct Layout {
   // What this file gives of one array.

@@ -3,20 +3,21 @@
 #include <cmath>
 #include <limits>
 
-#include "archive/time/calendar.h"
+#include "dataset/calendar.h"
+#include "dataset/roles.h"
 #include "layer/values.h"
 
 namespace sluice::netcdf {
 namespace {
 
-Result<archive::TimeScale> ScaleOf(const Time& time) {
-  return archive::Calendar::Of(time.calendar).and_then([&](const archive::Calendar& calendar) {
-    return archive::TimeScale::Of(time.units, calendar);
+Result<dataset::TimeScale> ScaleOf(const Time& time) {
+  return dataset::Calendar::Of(time.calendar).and_then([&](const dataset::Calendar& calendar) {
+    return dataset::TimeScale::Of(time.units, calendar);
   });
 }
 
 // In milliseconds, as a Moment.
-long double RoundingOf(const Time& time, const archive::TimeScale& scale) {
+long double RoundingOf(const Time& time, const dataset::TimeScale& scale) {
   const long double share = time.is_float32 ? std::numeric_limits<float>::epsilon() / 2 : 0;
   return 0.5L + share * std::abs(time.value()) * scale.unit_ns / 1e6L;
 }
@@ -40,12 +41,12 @@ Time TimeOf(const Variable& variable, ByteView element) {
 
 std::partial_ordering OrderOf(const Time& one, const Time& other) {
   if (one.units == other.units) return one.value() <=> other.value();
-  const Result<archive::TimeScale> mine = ScaleOf(one);
-  const Result<archive::TimeScale> theirs = ScaleOf(other);
+  const Result<dataset::TimeScale> mine = ScaleOf(one);
+  const Result<dataset::TimeScale> theirs = ScaleOf(other);
   if (one.is_packed || other.is_packed || !mine || !theirs || mine->calendar != theirs->calendar)
     return std::partial_ordering::unordered;
-  const std::optional<archive::Moment> first = mine->MomentOf(one.value());
-  const std::optional<archive::Moment> second = theirs->MomentOf(other.value());
+  const std::optional<dataset::Moment> first = mine->MomentOf(one.value());
+  const std::optional<dataset::Moment> second = theirs->MomentOf(other.value());
   if (!first || !second) return std::partial_ordering::unordered;
   const long double gap = static_cast<long double>(*first) - static_cast<long double>(*second);
   const bool is_rounding = std::abs(gap) <= RoundingOf(one, *mine) + RoundingOf(other, *theirs);
@@ -53,25 +54,17 @@ std::partial_ordering OrderOf(const Time& one, const Time& other) {
 }
 
 std::optional<std::size_t> TimeVariableOf(const Header& header) {
-  const bool has_records = header.record_dimension.has_value();
-  std::optional<std::size_t> best;
-  int best_signs = 0;
-  for (std::size_t id = 0; id < header.variables.size(); ++id) {
-    const Variable& each = header.variables[id];
-    if (each.has_records != has_records || each.elements() != 1 || each.dtype == DType::kText) {
-      continue;
-    }
-    const bool is_axis =
-        has_records && each.name == header.dimensions[header.record_dimension.value_or(0)].name;
-    const bool is_named = each.name == "time" || TextOf(each.attributes, "axis") == "T" ||
-                          TextOf(each.attributes, "standard_name") == "time";
-    const bool is_dated = TextOf(each.attributes, "units").find(" since ") != std::string::npos;
-    const int signs = (is_axis ? 3 : 0) + (is_named ? 2 : 0) + (is_dated ? 2 : 0);
-    if (signs <= best_signs) continue;
-    best = id;
-    best_signs = signs;
+  const std::optional<std::size_t> record = header.record_dimension;
+  std::vector<ArraySpec> arrays;
+  for (const Variable& each : header.variables) {
+    ArraySpec& array = arrays.emplace_back(ArraySpec{each.name, each.dtype, each.shape});
+    for (const std::size_t id : each.dimensions) array.dims.push_back(header.dimensions[id].name);
+    array.attributes = each.attributes;
+    array.fixed = record && !each.has_records;
   }
-  return best;
+  const ArraySpec* const time =
+      dataset::TimeAmong(arrays, record ? header.dimensions[*record].name : "");
+  return time != nullptr ? std::optional<std::size_t>(time - arrays.data()) : std::nullopt;
 }
 
 }  // namespace sluice::netcdf

@@ -120,7 +120,7 @@ Recipe RecipeFrom(const Json& json) {
           .period = json.at("period"),
           .period_start = OptionalFrom<Step>(json, "period_start"),
           .takes_coordinates = json.value("takes_coordinates", true),
-          .span = OptionalFrom<Span>(json, "span"),
+          .span = OptionalFrom<dataset::Span>(json, "span"),
           .skips_missing = json.value("skips_missing", false)};
 }
 

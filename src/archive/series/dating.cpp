@@ -41,7 +41,8 @@ Result<Dating> ReadDating(SourceStep& step, const Client& client, Catalog& catal
   return step.GetAsPut(client, dial).and_then([&](const Bytes& values) -> Result<Dating> {
     const std::optional<Interval> interval = clock->Read(values, *scale);
     if (!interval) return missing(dial);
-    const Period period = scale->calendar.PeriodOf(interval->middle(), catalog.recipe.span.value());
+    const dataset::Period period =
+        scale->calendar.PeriodOf(interval->middle(), catalog.recipe.span.value());
     return Dating{*interval, period.start, interval->end >= period.end};
   });
 }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "archive/time/calendar.h"
+#include "dataset/calendar.h"
 
 namespace sluice::archive {
 
@@ -29,7 +29,8 @@ struct Recipe {
   std::uint64_t period = 1;                              // The steps that make one row.
   std::optional<Step> period_start{};                    // None: the stream's first step.
   bool takes_coordinates = true;                         // Of `arrays`. See roles.h.
-  std::optional<Span> span{};  // In place of `period`: such a part of the calendar makes one row.
+  std::optional<dataset::Span>
+      span{};                  // In place of `period`: such a part of the calendar makes one row.
   bool skips_missing = false;  // A statistic is of the values that are there.
 
   [[nodiscard]] bool Reduces() const { return statistics.front() != Statistic::kValue; }

@@ -29,12 +29,6 @@ bool HoldsNumbers(const ArraySpec& array, std::uint64_t count) {
 
 }  // namespace
 
-std::string TextAttribute(const ArraySpec& array, std::string_view name) {
-  if (name == "units" && !array.units.empty()) return array.units;
-  const Attribute* const found = FindAttribute(array.attributes, name);
-  return found != nullptr ? boost::trim_copy(boost::join(found->texts, " ")) : "";
-}
-
 long double FirstNumberOf(const ArraySpec& array, std::string_view name, long double otherwise) {
   const Attribute* const found = FindAttribute(array.attributes, name);
   if (found == nullptr || found->numbers.empty()) return otherwise;
@@ -50,8 +44,8 @@ std::string TimeUnitsOf(const ArraySpec& array, Arrays all) {
 
 Result<TimeScale> TimeScaleOf(const ArraySpec& array, Arrays all) {
   const bool has_calendar = FindAttribute(array.attributes, "calendar") != nullptr;
-  return Calendar::Of((has_calendar ? array : OwnerOf(array, all)).attributes)
-      .and_then([&](const Calendar& calendar) {
+  return dataset::Calendar::Of((has_calendar ? array : OwnerOf(array, all)).attributes)
+      .and_then([&](const dataset::Calendar& calendar) {
         return TimeScale::Of(TimeUnitsOf(array, all), calendar);
       })
       .map_error([&](Error error) {
@@ -67,21 +61,11 @@ std::optional<long double> NumberIn(const ArraySpec& array, ByteView element) {
   return stored * FirstNumberOf(array, "scale_factor", 1) + FirstNumberOf(array, "add_offset", 0);
 }
 
-std::optional<Clock> Clock::Among(Arrays all, std::string_view preferred) {
-  const auto rank = [&](const ArraySpec& array) {
-    const std::string standard_name = TextAttribute(array, "standard_name");
-    if (!HoldsNumbers(array, 1) || !boost::icontains(TextAttribute(array, "units"), " since ") ||
-        !(standard_name.empty() || standard_name == "time")) {
-      return 0;
-    }
-    if (array.name == preferred) return 5;
-    if (TextAttribute(array, "axis") == "T") return 4;
-    return boost::iequals(array.name, "time") ? 3 : (standard_name.empty() ? 1 : 2);
-  };
-  const auto time = std::ranges::max_element(all, {}, rank);
-  if (time == all.end() || rank(*time) == 0) return std::nullopt;
+std::optional<Clock> Clock::Among(Arrays all, std::string_view axis) {
+  const ArraySpec* const time = dataset::TimeAmong(all, axis);
+  if (time == nullptr || !dataset::HasDates(*time)) return std::nullopt;
   const auto bounds = std::ranges::find(all, TextAttribute(*time, "bounds"), &ArraySpec::name);
-  return Clock{&*time, bounds != all.end() && HoldsNumbers(*bounds, 2) ? &*bounds : nullptr};
+  return Clock{time, bounds != all.end() && HoldsNumbers(*bounds, 2) ? &*bounds : nullptr};
 }
 
 std::optional<Interval> Clock::Read(ByteView values, const TimeScale& scale) const {

@@ -1,14 +1,17 @@
 // What a step's arrays say about when it is.
 #pragma once
 
-#include "archive/time/calendar.h"
+#include "dataset/calendar.h"
+#include "dataset/roles.h"
 
 namespace sluice::archive {
 
+using dataset::Moment;
+using dataset::TextAttribute;
+using dataset::TimeScale;
+
 using Arrays = std::span<const ArraySpec>;
 
-// Empty if it has no such attribute. "units" are also those that it declares.
-[[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
 [[nodiscard]] long double FirstNumberOf(const ArraySpec& array, std::string_view name,
                                         long double otherwise);
 
@@ -33,8 +36,8 @@ struct Clock {
   const ArraySpec* time = nullptr;    // One number, since some date.
   const ArraySpec* bounds = nullptr;  // Two, if there are any.
 
-  // Of several times it takes the one that is called `preferred`, or else the likeliest.
-  [[nodiscard]] static std::optional<Clock> Among(Arrays all, std::string_view preferred);
+  // As dataset::TimeAmong, but none unless that has dates.
+  [[nodiscard]] static std::optional<Clock> Among(Arrays all, std::string_view axis);
 
   // The array that an interval is read from.
   [[nodiscard]] const ArraySpec& dial() const { return bounds != nullptr ? *bounds : *time; }

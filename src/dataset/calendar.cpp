@@ -1,4 +1,4 @@
-#include "archive/time/calendar.h"
+#include "dataset/calendar.h"
 
 #include <algorithm>
 #include <chrono>
@@ -11,7 +11,7 @@
 #include "base/text.h"
 #include "packing/marks.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 namespace {
 
 constexpr Moment kSecondMs = 1000;
@@ -235,4 +235,4 @@ long double TimeScale::From(const TimeScale& other, long double value) const {
   return (value * other.unit_ns + shift + other.beyond_ns - beyond_ns) / unit_ns;
 }
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

@@ -9,7 +9,7 @@
 #include "base/basics.h"
 #include "sluice/model.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 
 // Milliseconds from a day that depends only on the calendar.
 using Moment = std::int64_t;
@@ -80,4 +80,4 @@ struct TimeScale {
   long double beyond_ns = 0;  // and the rest.
 };
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset
