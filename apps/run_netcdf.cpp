@@ -287,7 +287,8 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
                             .folder = fs::current_path(),
                             .patience = patience_,
                             .keeps_files = keeps_files_,
-                            .archives = archive_.empty() ? "" : fs::absolute(archive_)};
+                            .archives = archive_.empty() ? "" : fs::absolute(archive_),
+                            .archive_options = CLI::detail::split_up(archive_options_)};
   if (!rules_file_.empty()) {
     auto rules = netcdf::ReadRules(rules_file_);
     if (!rules) return Fail(rules.error());

@@ -156,6 +156,7 @@ class SLUICE_API Writer {
   [[nodiscard]] Status Detach(Timeout timeout = kDefaultTimeout) const;
 
  private:
+  friend class client::ArchiveCalls;
   friend class client::PackedPieces;
 
   std::shared_ptr<client::WriterHandle> handle_;

@@ -40,6 +40,11 @@ std::uint64_t ArchiveCalls::FixedSumOf(const OpenStep& step) {
   return step.handle_->state->fixed_sum;
 }
 
+std::uint64_t ArchiveCalls::FingerprintOf(const Writer& writer, Step step) {
+  const auto [granted, fingerprint] = writer.handle_->state->last_granted;
+  return granted == step ? fingerprint : 0;
+}
+
 std::function<void()> ArchiveCalls::LaterPutBack(const OpenStep& step) {
   return [client = std::weak_ptr(step.handle_->driver), state = step.handle_->state] {
     if (const auto driver = client.lock()) {

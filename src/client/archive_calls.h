@@ -32,6 +32,8 @@ class ArchiveCalls {
   [[nodiscard]] Result<core::Life> LifeOf(const std::string& stream, Timeout timeout) const;
   // A hash of the values of its fixed arrays, but for the shared ones.
   [[nodiscard]] static std::uint64_t FixedSumOf(const OpenStep& step);
+  // That of the step, for a writer whose last put was to it, and has ended. 0 if it is not known.
+  [[nodiscard]] static std::uint64_t FingerprintOf(const Writer& writer, Step step);
   // Gives a call that does as PutBack. It keeps neither the step's pin nor its client alive.
   [[nodiscard]] static std::function<void()> LaterPutBack(const OpenStep& step);
   // Whether its stream has been rewound since the step was opened.

@@ -17,7 +17,9 @@ namespace fs = std::filesystem;
 fs::path LogFolderOf(const fs::path& archive) { return archive / ".sluice" / "log"; }
 
 // Nothing if the lines are not those that the record counts.
-std::optional<std::vector<ArchivedRow>> RowsOfLog(const fs::path& archive, const Json& record) {
+std::optional<std::vector<ArchivedRow>> RowsOfLog(
+    const fs::path& archive, const Json& record,
+    std::vector<std::pair<Step, std::uint64_t>>& steps) {
   std::ifstream file(LogFolderOf(archive) / "steps.jsonl");
   std::vector<ArchivedRow> rows;
   Checksum checksum = 0;
@@ -29,6 +31,7 @@ std::optional<std::vector<ArchivedRow>> RowsOfLog(const fs::path& archive, const
     if (!json.is_object()) return std::nullopt;
     ArchivedRow step{json.at("step"), json.at("fingerprint"), json.at("step"),
                      json.value("lacks", std::set<std::uint32_t>())};
+    steps.emplace_back(step.step, step.fingerprint);
     if (json.at("row") == rows.size() || rows.empty()) {
       rows.push_back(std::move(step));
       continue;
@@ -83,7 +86,8 @@ ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& des
                  return ReadRecord(LogFolderOf(archive));
                })
                .and_then([&](const Json& log) -> Status {
-                 std::optional<std::vector<ArchivedRow>> rows = RowsOfLog(archive, log);
+                 std::optional<std::vector<ArchivedRow>> rows =
+                     RowsOfLog(archive, log, loaded.steps);
                  if (!rows) return Fail(Damaged(LogFolderOf(archive), "its checksum is wrong"));
                  rows->resize(std::min<std::size_t>(rows->size(), *shown_rows));
                  loaded.rows = std::move(*rows);

@@ -43,6 +43,8 @@ struct ArchivedRows {
   std::uint32_t attempt = 0;
   bool has_missed = false;
   Json log{};
+  // All that it has taken, in order and with their fingerprints, also those that no row shows yet.
+  std::vector<std::pair<Step, std::uint64_t>> steps{};
 };
 
 }  // namespace sluice::dataset

@@ -294,6 +294,9 @@ Result<Dataset> Dataset::Restore(ByteView saved, std::optional<Client> client) {
 
 const std::string& Dataset::axis() const { return parts_->outline.axis; }
 std::uint64_t Dataset::rows() const { return parts_->outline.rows.size(); }
+std::pair<Step, std::uint64_t> Dataset::StepOf(std::uint64_t row) const {
+  return {parts_->outline.rows[row].step, parts_->outline.rows[row].fingerprint};
+}
 std::optional<Step> Dataset::undated() const { return parts_->outline.undated; }
 const std::vector<Attribute>& Dataset::attributes() const { return parts_->outline.attributes; }
 const std::vector<ArraySpec>& Dataset::variables() const { return parts_->outline.variables; }

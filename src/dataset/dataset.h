@@ -41,6 +41,8 @@ class Dataset {
   // It is named after the steps' time if they have one, and is otherwise "step".
   [[nodiscard]] const std::string& axis() const;
   [[nodiscard]] std::uint64_t rows() const;
+  // That row's step, and its fingerprint.
+  [[nodiscard]] std::pair<Step, std::uint64_t> StepOf(std::uint64_t row) const;
   // The first step that lacks the axis's time, but has a field that steps with a time have too.
   [[nodiscard]] std::optional<Step> undated() const;
   // Those of its first step.

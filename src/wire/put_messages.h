@@ -61,8 +61,9 @@ struct Grant {
   // Memory is short. See core/windows/thrift.h.
   bool cut_finely = false;
   bool use_shunned = false;
-  bool counted_fixed = false;   // The attempt's commits need no more `fixed_counts`.
-  bool sealed_without = false;  // The rank has sealed the step, and had no put of that outline.
+  bool counted_fixed = false;     // The attempt's commits need no more `fixed_counts`.
+  bool sealed_without = false;    // The rank has sealed the step, and had no put of that outline.
+  std::uint64_t fingerprint = 0;  // The step's, or 0 if that is not known.
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

@@ -26,6 +26,7 @@ struct Settings {
   std::vector<ConsumerGroup> consumers{};
   bool keeps_files = false;
   std::string archives{};  // Their folder, if there are any.
+  std::vector<std::string> archive_options{};
 
   // The first that matches, or null.
   [[nodiscard]] const Rule* RuleFor(const fs::path& absolute) const;

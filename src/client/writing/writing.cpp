@@ -397,6 +397,7 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
       call.schema = *schema;
     }
     writer.schema = call.schema;
+    writer.last_granted = {call.step, grant->fingerprint};
     if (grant->counted_fixed) writer.fixed->StopCounting();
     grant->repeat_only = grant->repeat_only || call.only_repeats;
     call.waits_since.reset();

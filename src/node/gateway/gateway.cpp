@@ -259,6 +259,7 @@ wire::Grant Gateway::Committed(wire::Grant grant, Rank participant) const {
   if (const core::StagedStep* staged = lookups_.FindLive(grant.generation)) {
     grant.reader_at = GatewayOfReader(*staged, participant);
   }
+  if (grant.fingerprint == 0) grant.fingerprint = lookups_.FingerprintOf(grant.generation);
   return grant;
 }
 

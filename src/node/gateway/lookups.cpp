@@ -323,6 +323,12 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Locate& locat
       });
 }
 
+std::uint64_t Lookups::FingerprintOf(Generation generation) const {
+  if (const core::StagedStep* const live = FindLive(generation)) return live->fingerprint;
+  const auto freed = state_.remembered.find(generation);
+  return freed != state_.remembered.end() ? freed->second.fingerprint : 0;
+}
+
 std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& staged,
                                                    const wire::Begin& begin) const {
   // Only an importer has its declaration.
@@ -335,7 +341,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
       .repeat_only = closed || (begin.outline && NeedsNoBytes(staged, *begin.outline)),
       .generation = staged.generation,
       .index = state_.index,
-      .may_be_repeat = !begin.outline && !staged.contents.puts.empty()};
+      .may_be_repeat = !begin.outline && !staged.contents.puts.empty(),
+      .fingerprint = staged.fingerprint};
   Status fits;
   if (!grant.repeat_only && begin.outline) {
     fits = core::CheckStillFits(state_, staged, begin.outline->bytes, begin.unrefused);

@@ -23,6 +23,8 @@ class Lookups {
                                                               std::uint32_t races_lost = 0) const;
   [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Observe& observe) const;
   [[nodiscard]] Result<const core::StagedStep*> StagedStepFor(const wire::Locate& locate) const;
+  // Of a live step, or one that was just freed. 0 for any other.
+  [[nodiscard]] std::uint64_t FingerprintOf(Generation generation) const;
   // Null if it has been freed.
   [[nodiscard]] const core::StagedStep* FindLive(Generation generation) const {
     return state_.FindStep(generation);
