@@ -56,9 +56,16 @@ Result<std::unique_ptr<LayerSession>> LayerSession::Begin(const netcdf::Settings
   const auto begin_in = [&](const fs::path& parent) {
     session.reset(
         new LayerSession(parent / ("launch-" + settings.launch), *preloads, settings.patience));
-    return session->folder_.Write(settings);
+    return session->folder_.Create(settings);
   };
-  Status begun = begin_in(fs::path(settings.folder) / netcdf::kOwnFolder);
+  // Another launch may take the folder, or remove it as it ends, between any two of these calls.
+  constexpr int kTries = 10;
+  Status begun;
+  for (int tries = 0; tries == 0 || (!begun && tries < kTries); ++tries) {
+    const fs::path own = netcdf::OwnFolderIn(settings.folder);
+    session.reset();
+    begun = netcdf::MakeOwnFolder(own).and_then([&] { return begin_in(own); });
+  }
   // Those who only read may be in somebody else's folder.
   if (std::error_code error; !begun && settings.rules.empty())
     begun = begin_in(fs::absolute(fs::temp_directory_path(error), error));
@@ -80,6 +87,7 @@ Status LayerSession::HandOver(const Client& client, const std::string& stream, S
   // What an earlier command has left running must not find this step at its own path.
   std::error_code ignored;
   fs::remove_all(folder_.path() / std::to_string(handed_over_), ignored);
+  shown_.clear();
   const Result<std::string> file = Show(
       {stream, "", step, step}, [&] { return client; }, ++handed_over_);
   if (!file) return Fail(Code::kSystem, "it cannot be shown as a file: {}", file.error().message);
@@ -96,7 +104,7 @@ LayerSession::~LayerSession() {
   std::error_code ignored;
   fs::remove_all(folder_.path(), ignored);
   const fs::path parent = folder_.path().parent_path();
-  if (parent.filename() == netcdf::kOwnFolder) fs::remove(parent, ignored);  // If it is empty.
+  if (netcdf::IsNamedAsOwnFolder(parent)) fs::remove(parent, ignored);  // If it is empty.
 }
 
 std::map<std::string, std::string> LayerSession::Variables() const {
@@ -106,7 +114,7 @@ std::map<std::string, std::string> LayerSession::Variables() const {
 }
 
 Result<std::string> LayerSession::Show(const dataset::Sources& sources,
-                                       const netcdf::Connect& connect, std::size_t number) const {
+                                       const netcdf::Connect& connect, std::size_t number) {
   constexpr std::size_t kLongestStem = 64;
   // Tools show a file's name, and NCO takes some signs in it for those of another host's.
   const fs::path named = sources.stream.empty() ? sources.archive : sources.stream;
@@ -119,7 +127,27 @@ Result<std::string> LayerSession::Show(const dataset::Sources& sources,
       .and_then([&](const dataset::Dataset& rows) {
         return netcdf::WriteView(path, rows, !sources.stream.empty());
       })
-      .map([&] { return path.native(); });
+      .map([&](const netcdf::Receipt& receipt) {
+        shown_.emplace_back(named, receipt);
+        return path.native();
+      });
+}
+
+Status LayerSession::CheckWereRead(const std::string& program) const {
+  using State = netcdf::Receipt::State;
+  for (const auto& [name, receipt] : shown_) {
+    const State state = receipt.Look();
+    if (state == State::kOpened) continue;
+    if (state == State::kFailed) {
+      return Fail(Code::kSystem, "{} exited with 0, but a read of {} had failed", Quoted(program),
+                  Quoted(name));
+    }
+    return Fail(Code::kSystem,
+                "{} exited with 0, but did not open the file of {} through a shared netCDF library "
+                "(that file has no values of its own: to keep them, copy it with nccopy)",
+                Quoted(program), Quoted(name));
+  }
+  return {};
 }
 
 }  // namespace sluice::cli

@@ -26,11 +26,13 @@ class LayerSession {
   [[nodiscard]] std::map<std::string, std::string> Variables() const;
   // Gives the path of a file that stands for those rows. Each needs a `number` of its own.
   [[nodiscard]] Result<std::string> Show(const dataset::Sources& sources,
-                                         const netcdf::Connect& connect, std::size_t number) const;
+                                         const netcdf::Connect& connect, std::size_t number);
   // Gives a worker's command that one step as a file, and removes the last such file.
   [[nodiscard]] Status HandOver(const Client& client, const std::string& stream, Step step,
                                 std::vector<std::string>& command,
                                 std::map<std::string, std::string>& variables);
+  // Fails unless the layer has served those files. `program` has exited with 0.
+  [[nodiscard]] Status CheckWereRead(const std::string& program) const;
 
  private:
   LayerSession(std::filesystem::path folder, std::string preloads, Timeout patience)
@@ -40,6 +42,7 @@ class LayerSession {
   std::string preloads_;
   Timeout patience_;
   std::size_t handed_over_ = 0;
+  std::vector<std::pair<std::string, netcdf::Receipt>> shown_;  // With what each stands for.
 };
 
 // The hidden command through which such programs, and xarray, learn what an old archive shows.

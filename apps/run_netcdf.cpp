@@ -1,17 +1,13 @@
 #include "run_netcdf.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <charconv>
-#include <csignal>
-#include <map>
-#include <ranges>
+#include <set>
 
 #include "connection.h"
 #include "dataset/cluster_name.h"
-#include "launch/process.h"
+#include "launch/interrupt.h"
 #include "netcdf_tools.h"
+#include "run_archives.h"
 #include "run_process.h"
 #include "run_report.h"
 #include "wire/cluster_file.h"
@@ -21,9 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kArchiveGroup = "archive";
 constexpr const char* kNoPattern = "--";  // The option takes whatever word follows it.
-constexpr auto kLookEvery = 100ms;
 
 Result<ConsumerGroup> ParseGroup(const std::string& typed) {
   const std::size_t colon = typed.rfind(':');
@@ -57,7 +51,7 @@ std::string WithLinksResolved(const std::string& pattern, const fs::path& folder
 }
 
 // Where nothing is written, an archive's folder needs no prefix.
-Result<Child> StartWithLayer(const LayerSession& session, const netcdf::Settings& settings,
+Result<Child> StartWithLayer(LayerSession& session, const netcdf::Settings& settings,
                              std::vector<std::string> command, std::optional<Client> client) {
   const auto connect = [&]() -> Result<Client> {
     if (client) return *client;
@@ -79,65 +73,71 @@ Result<Child> StartWithLayer(const LayerSession& session, const netcdf::Settings
   });
 }
 
-int AwaitCommand(Child& command, const std::function<void()>& meanwhile) {
-  for (;;) {
+struct CommandEnd {
+  int exit_code = 0;
+  bool was_told_to_stop = false;
+};
+
+CommandEnd AwaitCommand(Child& command, const std::function<void()>& meanwhile) {
+  for (bool was_told_to_stop = false;;) {
+    // A signal to the whole job may have ended the command before this process has taken its own.
     const std::optional<int> exit_code = command.ExitCode();
-    meanwhile();
-    if (exit_code) return *exit_code;
-    const std::optional<Signalled> signal = AwaitSignal(kLookEvery);
+    if (exit_code && !HasHeldSignal()) return {*exit_code, was_told_to_stop};
+    if (!exit_code) meanwhile();
+    const std::optional<Signalled> signal = AwaitSignal();
+    was_told_to_stop |= signal && signal->Ends();
     if (signal && !signal->is_from_terminal) command.Signal(signal->number);
   }
 }
 
-// Runs an archive for each stream that the command begins, and ends the streams after it.
+// Follows the streams that the command writes, and ends them after it.
 class Attendant {
  public:
-  Attendant(const Client& client, const netcdf::Settings& settings, netcdf::LaunchFolder folder,
-            fs::path archives, std::vector<std::string> archive_options)
+  Attendant(const Client& client, const netcdf::Settings& settings, netcdf::LaunchFolder folder)
       : client_(client),
         settings_(settings),
         folder_(std::move(folder)),
-        archives_(std::move(archives)),
-        archive_options_(std::move(archive_options)) {}
+        archives_(client, settings) {}
 
   [[nodiscard]] int Attend(Child& command) {
-    return AwaitCommand(command, [&] {
-      LookForStreams();
-      if (command.ExitCode()) return;
-      for (auto& [name, stream] : streams_) {
-        if (stream.archive && stream.archive->ExitCode()) {
-          Say(fmt::format(
-              "sluice: the archive of {} has stopped, so its steps stay in the cluster. It "
-              "is started again when the command ends",
-              Quoted(name)));
-          stream.archive.reset();
-        }
-      }
+    const CommandEnd end = AwaitCommand(command, [&] {
+      std::ignore = LookForStreams();  // They stay until they have been read.
+      archives_.Tend();
     });
+    was_told_to_stop_ = end.was_told_to_stop;
+    return end.exit_code;
   }
 
   // After a failure the streams stay open for a restart. Gives whether all is saved.
   [[nodiscard]] bool Finish(bool has_succeeded) {
-    if (has_succeeded) Note(CheckTiles());
-    for (auto& [name, stream] : streams_) {
-      if (has_succeeded && is_sound_) Note(client_.CloseStream(name, settings_.patience));
-      if (!stream.archive || stream.archive->ExitCode().value_or(kDone) != kDone)
-        StartArchive(name, stream);
-    }
-    const bool have_ended = has_succeeded && is_sound_;
-    for (auto& [name, stream] : streams_) {
-      if (stream.archive) AwaitArchive(name, stream, have_ended);
-    }
-    return is_sound_;
+    launch::IgnoreJobWarnings();
+    const Status ended =
+        LookForStreams().and_then([&] { return has_succeeded ? EndStreams() : Status(); });
+    const bool is_sound = Report(ended) == kDone;
+    return archives_.Finish(has_succeeded && is_sound, was_told_to_stop_) && is_sound;
   }
 
  private:
-  struct Stream {
-    fs::path store;
-    std::optional<Child> archive{};
-  };
+  [[nodiscard]] Status LookForStreams() {
+    return folder_.TakeAnnouncements().map([&](const std::vector<netcdf::Announcement>& all) {
+      for (const auto& [name, archive] : all) {
+        if (!streams_.insert(name).second) continue;
+        const bool has_archive = !settings_.archives.empty();
+        const fs::path store = fs::path(settings_.archives) / archive;
+        Say(fmt::format("sluice: writing the stream {}{}", Quoted(name),
+                        has_archive ? ", for " + Quoted(store.native()) : ""));
+        if (has_archive) archives_.Add(name, store);
+      }
+    });
+  }
 
-  void Note(const Status& status) { is_sound_ = Report(status) == kDone && is_sound_; }
+  [[nodiscard]] Status EndStreams() const {
+    Status status = CheckTiles();
+    for (auto name = streams_.begin(); status && name != streams_.end(); ++name) {
+      status = client_.CloseStream(*name, settings_.patience);
+    }
+    return status;
+  }
 
   [[nodiscard]] Status CheckTiles() const {
     return client_.GetStatus(settings_.patience)
@@ -152,86 +152,12 @@ class Attendant {
         });
   }
 
-  void LookForStreams() {
-    const auto announced = folder_.TakeAnnouncements();
-    if (!announced) return Note(Fail(announced.error()));
-    for (const auto& [name, store] : *announced) {
-      const auto [stream, is_new] = streams_.try_emplace(name, Stream{archives_ / store});
-      if (!is_new) continue;
-      Say(fmt::format("sluice: writing the stream {}{}", Quoted(name),
-                      archives_.empty() ? "" : ", for " + Quoted(stream->second.store.native())));
-      StartArchive(name, stream->second);
-    }
-  }
-
-  [[nodiscard]] std::vector<std::string> ArchiveCommand(const std::string& name,
-                                                        const Stream& stream) const {
-    std::vector<std::string> words{launch::ThisProgram(), "archive",   "--to",
-                                   stream.store,          "--cluster", settings_.cluster_file};
-    words.insert(words.end(), archive_options_.begin(), archive_options_.end());
-    words.insert(words.end(), {"--", name});
-    return words;
-  }
-
-  void StartArchive(const std::string& name, Stream& stream) const {
-    if (archives_.empty()) return;
-    std::error_code shows_later;
-    fs::create_directories(stream.store.parent_path(), shows_later);
-    stream.archive.emplace(ArchiveCommand(name, stream), [&] {
-      ::setsid();  // Ctrl-C is for the command.
-      const fs::path log = archives_ / "archive.log";
-      if (::dup2(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
-                 STDOUT_FILENO) < 0) {
-        ::dup2(STDERR_FILENO, STDOUT_FILENO);
-      }
-    });
-  }
-
-  // Whether it has released every step that it can come to.
-  [[nodiscard]] bool HasCaughtUp(const std::string& name) const {
-    const Result<ClusterStatus> status = client_.GetStatus();
-    if (!status || !status->has_quorum) return false;
-    std::map<Step, bool> is_complete;
-    for (const BufferStatus& step : status->buffers) {
-      if (step.stream == name &&
-          std::ranges::count(step.lagging, kArchiveGroup, &LaggingGroup::name) > 0) {
-        is_complete[step.step] = step.missing_count == 0;
-      }
-    }
-    return is_complete.empty() || !is_complete.begin()->second;
-  }
-
-  void AwaitArchive(const std::string& name, Stream& stream, bool stream_has_ended) {
-    Child& archive = *stream.archive;
-    bool has_caught_up = false;
-    while (!archive.ExitCode()) {
-      if (!has_caught_up && !stream_has_ended && HasCaughtUp(name)) {
-        has_caught_up = true;
-        Say(
-            fmt::format("sluice: {} stays open for a restart. Its archive has every complete step, "
-                        "and is stopped",
-                        Quoted(name)));
-      }
-      if (has_caught_up || is_interrupted_) archive.Signal(SIGTERM);
-      const std::optional<Signalled> signal = AwaitSignal(kLookEvery);
-      is_interrupted_ |= signal && signal->number != SIGUSR1 && signal->number != SIGUSR2;
-    }
-    if (has_caught_up || archive.ExitCode() == kDone) return;
-    std::vector<std::string> words = ArchiveCommand(name, stream);
-    std::ranges::transform(words, words.begin(), ShellWord);
-    Note(Fail(Code::kSystem,
-              "the archive has not saved all of {}. What it lacks waits in the cluster for: {}",
-              Quoted(name), fmt::join(words, " ")));
-  }
-
   const Client& client_;
   const netcdf::Settings& settings_;
   netcdf::LaunchFolder folder_;
-  fs::path archives_;
-  std::vector<std::string> archive_options_;
-  std::map<std::string, Stream> streams_;
-  bool is_sound_ = true;
-  bool is_interrupted_ = false;
+  LaunchArchives archives_;
+  std::set<std::string> streams_;
+  bool was_told_to_stop_ = false;
 };
 
 }  // namespace
@@ -319,13 +245,14 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
     settings.cluster_file = fs::absolute(FindClusterFile(cluster_file_));
   }
   std::vector<std::string> groups = consumers_;
-  if (!archive_.empty()) groups.emplace_back(kArchiveGroup);
+  const std::string archives_group = ArchiveGroupOf(settings.archive_options);
+  if (!archive_.empty()) groups.push_back(archives_group + ":1");
   for (const std::string& typed : groups) {
     const Result<ConsumerGroup> group = ParseGroup(typed);
     if (!group) return Fail(group.error());
     if (std::ranges::count(settings.consumers, group->name, &ConsumerGroup::name) > 0) {
       return Fail(Code::kInvalidArgument, "the group {} is named twice{}", Quoted(group->name),
-                  group->name == kArchiveGroup ? ". --archive names it by itself" : "");
+                  group->name == archives_group ? ". --archive names it by itself" : "");
     }
     settings.consumers.push_back(*group);
   }
@@ -339,10 +266,12 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
     const auto session = LayerSession::Begin(*settings);
     if (!session) return Report(Fail(session.error()));
     Result<Child> reader = StartWithLayer(**session, *settings, command, std::nullopt);
-    return reader ? AwaitCommand(*reader, [] {}) : Report(Fail(reader.error()));
+    if (!reader) return Report(Fail(reader.error()));
+    const int exit_code = AwaitCommand(*reader, [] {}).exit_code;
+    return exit_code != kDone ? exit_code : Report((*session)->CheckWereRead(command.front()));
   }
-  const Result<Client> client =
-      Client::Connect({settings->cluster_file, std::min(patience_, kDefaultTimeout)});
+  const Result<Client> client = Client::Connect(
+      {settings->cluster_file, std::min(patience_, kDefaultTimeout), HasHeldSignal});
   if (!client) return Report(Fail(client.error()));
   const Result<std::string> cluster = dataset::AskClusterName(*client, patience_);
   if (!cluster) return Report(Fail(cluster.error()));
@@ -359,13 +288,14 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
 
   Result<Child> child = StartWithLayer(**session, *settings, command, *client);
   if (!child) return Report(Fail(child.error()));
-  Attendant attendant(*client, *settings, folder, archives,
-                      CLI::detail::split_up(archive_options_));
+  Attendant attendant(*client, *settings, folder);
   const int exit_code = attendant.Attend(*child);
   const LaunchReport report = ReportOn(folder, *settings, began, exit_code == kDone);
   const bool is_saved = attendant.Finish(exit_code == kDone && !report.cut_short);
   for (const std::string& line : report.lines) Say("sluice: " + line);
-  return exit_code != kDone || (is_saved && !report.has_failed) ? exit_code : kFailed;
+  if (exit_code != kDone) return exit_code;
+  const bool has_read = Report((*session)->CheckWereRead(command.front())) == kDone;
+  return is_saved && has_read && !report.has_failed ? kDone : kFailed;
 }
 
 }  // namespace sluice::cli

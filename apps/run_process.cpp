@@ -17,7 +17,6 @@ namespace {
 // As in a shell.
 constexpr int kCannotBeRun = 126;
 constexpr int kNotFound = 127;
-constexpr int kKilledBy = 128;
 
 sigset_t HeldSignals() {
   sigset_t held;
@@ -73,9 +72,20 @@ void HoldSignals() {
   ::pthread_sigmask(SIG_BLOCK, &held, nullptr);
 }
 
-std::optional<Signalled> AwaitSignal(std::chrono::milliseconds longest) {
+bool Signalled::Ends() const { return number != SIGUSR1 && number != SIGUSR2; }
+
+bool HasHeldSignal() {
+  sigset_t pending;
+  ::sigpending(&pending);
   const sigset_t held = HeldSignals();
-  const timespec wait{longest / 1s, std::chrono::nanoseconds(longest % 1s).count()};
+  sigandset(&pending, &pending, &held);
+  sigdelset(&pending, SIGCHLD);
+  return sigisemptyset(&pending) == 0;
+}
+
+std::optional<Signalled> AwaitSignal() {
+  const sigset_t held = HeldSignals();
+  const timespec wait{0, std::chrono::nanoseconds(100ms).count()};
   siginfo_t signal{};
   if (::sigtimedwait(&held, &signal, &wait) < 0 || signal.si_signo == SIGCHLD) return std::nullopt;
   return Signalled{signal.si_signo, signal.si_code == SI_KERNEL};

@@ -12,6 +12,9 @@
 
 namespace sluice::cli {
 
+// A shell adds that to a signal's number.
+inline constexpr int kKilledBy = 128;
+
 // Replaces this process. If it cannot, it says why, and gives a shell's exit code for that.
 [[nodiscard]] int Become(std::vector<std::string> command);
 
@@ -36,8 +39,13 @@ void HoldSignals();
 struct Signalled {
   int number = 0;
   bool is_from_terminal = false;  // So the command has had it too.
+
+  // Otherwise it only warns.
+  [[nodiscard]] bool Ends() const;
 };
-// Also returns, with none, when a child ends.
-[[nodiscard]] std::optional<Signalled> AwaitSignal(std::chrono::milliseconds longest);
+// Waits for a moment. It also returns, with none, when a child ends.
+[[nodiscard]] std::optional<Signalled> AwaitSignal();
+// Whether that would give one. Every long call must be cancelled by this.
+[[nodiscard]] bool HasHeldSignal();
 
 }  // namespace sluice::cli

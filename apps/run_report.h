@@ -6,7 +6,7 @@
 namespace sluice::cli {
 
 struct LaunchReport {
-  std::vector<std::string> lines;
+  std::vector<std::string> lines{};
   bool cut_short = false;   // A stream may lack values, so it must not be ended.
   bool has_failed = false;  // That, or the launch did not go through Sluice as it was meant to.
 };

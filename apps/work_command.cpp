@@ -156,7 +156,8 @@ class Work {
         (layer_ ? layer_->HandOver(client, stream_, step.step(), command, variables) : Status())
             .and_then([&] {
               return RunToItsEnd(command, EnvironmentWith(variables), options_.time_limit);
-            });
+            })
+            .and_then([&] { return layer_ ? layer_->CheckWereRead(command[0]) : Status(); });
     if (!ran) {
       std::ignore = step.Unpin(connection_.Rest());
       if (!launch::Interrupted() &&

@@ -278,6 +278,7 @@ def test_a_workers_file_does_not_come_to_show_a_later_step() -> None:
     run("sluice", "subscribe", stream_of(), "late")
     launch(model("leg([1, 2])"), readers=[])
     script = 'test {step} = 0 || ! ncdump "$(cat first)" && echo {file} >first'
+    script += " && ncdump {file}"
     run("sluice", "work", stream_of(), "late", "--netcdf", "--", "sh", "-c", script)
 
 

@@ -4,6 +4,8 @@
 #include <netcdf.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdlib>
 
@@ -17,7 +19,7 @@ namespace {
 
 std::atomic<pid_t> diverting_process = 0;
 
-// A forked child may have been left a lock that nobody will release.
+// A forked child inherits this handler, but none of the files.
 void AtExit(int exit_code, void* /*unused*/) {
   if (diverting_process.exchange(0) != ::getpid()) return;
   const std::scoped_lock lock(Turn());
@@ -40,6 +42,13 @@ int ObstacleTo(const Opening& opening) {
   return for_any(!fs::exists(path.parent_path(), error)) ? ENOENT : NC_NOERR;
 }
 
+// A real file would have had the same answer, and libraries such as PIO then try another format.
+bool IsAboutFormat(int status) {
+  return std::ranges::count(std::array{NC_EINVAL, NC_ENOTNC, NC_ENOTNC3, NC_ENOTNC4, NC_ENOTBUILT,
+                                       NC_ENOPAR, pnetcdf::kInvalidCreateMode},
+                            status) > 0;
+}
+
 int Divert(const sluice_netcdf_call& call, Place place) {
   Opening opening{call, call.mode, std::move(place)};
   if (call.route == kSluiceNetcdfAlone) {
@@ -53,7 +62,12 @@ int Divert(const sluice_netcdf_call& call, Place place) {
   if (const Status ready = opening.place.Prepare(opening.team.get()); !ready) {
     return Failed(opening.place, ready.error());
   }
-  return (call.route == kSluiceNetcdfPnetcdf ? DivertPnetcdf : DivertNetcdf)(std::move(opening));
+  const Place begun = opening.place;
+  const int status =
+      (call.route == kSluiceNetcdfPnetcdf ? DivertPnetcdf : DivertNetcdf)(std::move(opening));
+  if (status != NC_NOERR && !IsAboutFormat(status))
+    begun.TellOfFailure("opening", "could not be opened");
+  return status;
 }
 
 // None unless it opens a stream or an archive by its name.
@@ -61,15 +75,28 @@ std::optional<int> EnterView(const sluice_netcdf_call& call, Process& process) {
   const auto connect = [&] {
     return process.Connected().map([](const Client* client) { return *client; });
   };
-  std::optional<Result<dataset::Dataset>> dataset =
+  std::optional<Result<OpenedView>> view =
       OpenView(call.path, connect, process.settings().patience);
-  if (!dataset) return std::nullopt;
-  if (!*dataset) return Failed(call.path, dataset->error());
+  if (!view) return std::nullopt;
+  if (!*view) return Failed(call.path, view->error());
   if (call.route != kSluiceNetcdfAlone || (call.mode & NC_WRITE) != 0) {
     return Failed(call.path,
                   {Code::kInvalidArgument, "it can only be read, and by each process for itself"});
   }
-  return DivertNetcdf({call, call.mode, Place::OfView(process, call.path, std::move(**dataset))});
+  const Receipt receipt = (*view)->receipt;
+  const int status =
+      DivertNetcdf({call, call.mode, Place::OfView(process, call.path, std::move(**view))});
+  if (status == NC_NOERR) receipt.NoteOpened();
+  return status;
+}
+
+// The program may only read it, so the end of the launch looks whether it has changed.
+void TellOfRealFile(const Process& process, const fs::path& path) {
+  const Rule* const rule = path.empty() ? nullptr : process.settings().RuleFor(path);
+  if (rule == nullptr) return;
+  const std::string stamp = StampOf(path);
+  if (stamp.empty()) return;
+  process.Tell({stamp + path.native(), path, rule->pattern, Remark::Weight::kRealFile, stamp});
 }
 
 int Enter(const sluice_netcdf_call& call) {
@@ -80,20 +107,31 @@ int Enter(const sluice_netcdf_call& call) {
   const bool may_be_failing = ThreadMayBeFailing();
   const std::scoped_lock lock(Turn());
   const Result<Process*> process = Process::This();
-  if (!process) return Failed(call.path, process.error());
+  if (!process) {
+    if (call.creates || (call.mode & NC_WRITE) != 0) Process::SpoilLaunch();
+    return Failed(call.path, process.error());
+  }
   if (*process == nullptr) return kSluiceNetcdfNotOurs;
   const bool is_in_failure = (*process)->MayBeFailing(may_be_failing);
-  if (!is_in_failure) (*process)->GoOn();
 
   const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange
                                                     : Place::Access::kRead;
   if (const std::optional<int> status = call.creates ? std::nullopt : EnterView(call, **process))
     return *status;
-  Result<std::optional<Place>> place = Place::Of(**process, AbsolutePathOf(call.path), access);
-  if (!place) return Failed(call.path, place.error());
-  if (!*place) return kSluiceNetcdfNotOurs;
+  const fs::path path = AbsolutePathOf(call.path);
+  Result<std::optional<Place>> place = Place::Of(**process, path, access);
+  if (!place) {
+    if (access != Place::Access::kRead && !(*process)->settings().rules.empty())
+      (*process)->TellOfFailure("start", path, "failed: " + place.error().message);
+    return Failed(call.path, place.error());
+  }
+  if (!*place) {
+    if (access == Place::Access::kChange) TellOfRealFile(**process, path);
+    return kSluiceNetcdfNotOurs;
+  }
   if (is_in_failure) (*place)->NoteOpenedInFailure();
+  if (!is_in_failure) (*process)->GoOn();
   const int status = Divert(call, std::move(**place));
   if (diverting_process.exchange(::getpid()) == 0) ::on_exit(AtExit, nullptr);
   return status;
@@ -106,5 +144,6 @@ int Enter(const sluice_netcdf_call& call) {
 extern "C" SLUICE_API int sluice_netcdf_enter(const sluice_netcdf_call* call) try {
   return sluice::netcdf::Enter(*call);
 } catch (const std::exception& error) {
+  if (call->creates || (call->mode & NC_WRITE) != 0) sluice::netcdf::Process::SpoilLaunch();
   return sluice::netcdf::Failed(call->path, {sluice::Code::kSystem, error.what()});
 }

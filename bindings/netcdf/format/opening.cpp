@@ -1,12 +1,17 @@
 #include "format/opening.h"
 
 #include <netcdf.h>
+#include <pthread.h>
 
 namespace sluice::netcdf {
 
 std::recursive_mutex& Turn() {
-  static auto& mutex = *new std::recursive_mutex;
-  return mutex;
+  // A forked child lacks the thread that may hold its parent's.
+  static std::recursive_mutex* mutex = [] {
+    ::pthread_atfork(nullptr, nullptr, [] { mutex = new std::recursive_mutex; });
+    return new std::recursive_mutex;
+  }();
+  return *mutex;
 }
 
 int Failed(const std::string& path, const Error& error) {

@@ -6,6 +6,10 @@
 
 namespace sluice::netcdf {
 
+namespace pnetcdf {
+inline constexpr int kInvalidCreateMode = -228;  // NC_EINVAL_CMODE
+}
+
 // Creates or opens the file through the program's PnetCDF, and gives that one's status.
 [[nodiscard]] int DivertPnetcdf(Opening opening);
 

@@ -10,7 +10,6 @@ namespace {
 using Weight = Remark::Weight;
 
 constexpr std::uint64_t kMostSmallBytes = 64;
-constexpr std::string_view kOpen = "open";
 constexpr std::string_view kUnsent = "unsent";
 
 bool IsSmall(const Variable& variable) {
@@ -42,8 +41,9 @@ Status File::Begin() {
   const Status begun =
       Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume());
   if (!begun) return Break(begun.error());
-  place_.Tell(kOpen, Weight::kFailure,
-              "was open when its program ended, so what came after its last sync may be missing");
+  place_.TellOfOpening(
+      Weight::kFailure,
+      "was open when its program ended, so what came after its last sync may be missing");
   return {};
 }
 
@@ -491,7 +491,7 @@ Status File::Close(bool thread_may_be_failing) {
       may_be_failing_ && (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
   return Save(Occasion::kClose).map([&] {
     TellWhatIsUnsent();
-    place_.Tell(kOpen, Weight::kNone);
+    place_.TellOfOpening(Weight::kNone);
   });
 }
 
@@ -524,18 +524,19 @@ void File::Abandon() {
   }
   if (shares_) return;  // What the other ranks have written is not known.
   if (!open_.empty()) {
-    return place_.Tell(kOpen, Weight::kFailure,
-                       fmt::format("was not closed, so its records from {} on, counting from 0, "
-                                   "were not put",
-                                   next_));
+    return place_.TellOfOpening(
+        Weight::kFailure, fmt::format("was not closed, so its records from {} on, counting from 0, "
+                                      "were not put",
+                                      next_));
   }
   if (was_written_ && (is_stale_ || !is_kept_ || (IsOneStep() && !first_step_))) return;
   TellWhatIsUnsent();
-  place_.Tell(kOpen, Weight::kNone);
+  place_.TellOfOpening(Weight::kNone);
 }
 
 Status File::Break(const Error& error) {
-  place_.TellOfFailure(kOpen, "failed: " + error.message);
+  place_.TellOfFailure("break", "failed: " + error.message);
+  place_.TellOfOpening(Weight::kNone);
   return health_ = Fail(error);
 }
 

@@ -146,7 +146,7 @@ Result<Step> Outlet::BeginTogether(const Start& start) {
       })
       .and_then([&] {
         team.Max({&step, 1});
-        return team.Agree(Open(step, start.archive));
+        return team.Agree(Open(step));
       })
       .map([&] { return step; });
 }
@@ -162,11 +162,11 @@ Result<Step> Outlet::Begin(const Start& start) {
   }
   if (has_opened_ && HasFixed(start.note.fixed_values)) {
     return Choose(start, notes_, 0).and_then([&](Step step) {
-      return (writer_ ? Status() : Open(step, start.archive)).map([&] { return step; });
+      return (writer_ ? Status() : Open(step)).map([&] { return step; });
     });
   }
   return (tiles_ > 1 ? DecideOnce(start) : Decide(start, notes_)).and_then([&](Step step) {
-    return Open(step, start.archive).map([&] { return step; });
+    return Open(step).map([&] { return step; });
   });
 }
 
@@ -273,25 +273,21 @@ Result<wire::StreamImage> Outlet::Image() const {
   return client::ArchiveCalls(*client_).Read({stream_}, patience_);
 }
 
-Status Outlet::Open(Step step, const std::string& archive) {
+Status Outlet::Open(Step step) {
   Result<Writer> writer = client_->OpenWriter(stream_, tile_, {process_.settings().run}, patience_);
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   has_opened_ = true;
   notes_.DropFrom(step);
   if (follows_) return {};
-  return Image()
-      .and_then([&](const wire::StreamImage& image) {
-        epoch_ = image.epoch;
-        if (!fixed_claims_) {
-          fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
-          edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), step);
-        }
-        return notes_.Rewrite(cluster(), epoch_);
-      })
-      .and_then([&] {
-        return process_.folder().Announce({stream_, archive});
-      });
+  return Image().and_then([&](const wire::StreamImage& image) {
+    epoch_ = image.epoch;
+    if (!fixed_claims_) {
+      fixed_claims_ = std::make_unique<Claims>(ClaimsOf("fixed", step));
+      edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), step);
+    }
+    return notes_.Rewrite(cluster(), epoch_);
+  });
 }
 
 Claims Outlet::ClaimsOf(std::string_view kind, Step step) const {

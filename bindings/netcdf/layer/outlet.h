@@ -88,7 +88,7 @@ class Outlet {
   [[nodiscard]] Result<Step> Choose(const Start& start, const Notes& notes, Step cluster_end) const;
   [[nodiscard]] Error Refusal(const std::string& why, Step rewind_to) const;
   [[nodiscard]] Result<wire::StreamImage> Image() const;
-  [[nodiscard]] Status Open(Step step, const std::string& archive);
+  [[nodiscard]] Status Open(Step step);
   [[nodiscard]] Status AwaitPut();
   [[nodiscard]] fs::path PathInLaunch(std::string_view kind, std::uint64_t turn,
                                       std::uint64_t number) const;

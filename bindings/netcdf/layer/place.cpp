@@ -9,13 +9,13 @@
 namespace sluice::netcdf {
 namespace {
 
-fs::path Beside(const fs::path& path) {
-  return path.parent_path() / kOwnFolder / (FileNameFor(path.filename().native()) + ".stub");
+fs::path OwnFolderOf(const Stub& stub) {
+  return fs::path(stub.path).parent_path() / stub.own_folder;
 }
 
 fs::path SkeletonOf(const Stub& stub) {
   if (stub.is_beside_file) return stub.path;
-  return fs::path(stub.path).parent_path() / kOwnFolder / (stub.id + ".skeleton");
+  return OwnFolderOf(stub) / (stub.id + ".skeleton");
 }
 
 fs::path InJoinedFolder(const fs::path& path) {
@@ -52,6 +52,17 @@ Digest InodeOf(const fs::path& path) {
   return {found.stx_ino, has_birth ? HashOf(found.stx_btime.tv_sec, found.stx_btime.tv_nsec) : 0};
 }
 
+// A stub names the stream that is rewound, and the folders that are read and written.
+Status CheckBelieved(const Stub& stub, const fs::path& path, Place::Access access) {
+  const fs::path own = stub.is_beside_file ? StubBeside(path) : path;
+  if (Status is_own = access == Place::Access::kRead ? Status() : CheckOwn(own); !is_own)
+    return is_own;
+  if (stub.path != path) return {};
+  return CheckGoesWith(OwnFolderOf(stub), own).and_then([&] {
+    return CheckGoesWith(stub.notes_folder, own);
+  });
+}
+
 }  // namespace
 
 fs::path AbsolutePathOf(std::string_view typed) {
@@ -74,17 +85,20 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
     if (rule == nullptr) return std::nullopt;
     // The files of a named stream may lie in several folders.
     const fs::path folder = rule->stream.empty() ? path.parent_path() : fs::path(settings.folder);
-    Stub stub{DrawRunName(), path, folder / kOwnFolder};
+    Stub stub{DrawRunName(), path, OwnFolderIn(folder)};
+    stub.own_folder = OwnFolderIn(path.parent_path()).filename();
     stub.is_beside_file = settings.keeps_files;
     return Place(process, *rule, std::move(stub), access);
   }
 
   const bool is_stub = IsStub(path);
-  const bool has_stub =
-      access == Access::kChange && rule != nullptr && settings.keeps_files && IsStub(Beside(path));
+  const bool has_stub = access == Access::kChange && rule != nullptr && settings.keeps_files &&
+                        IsStub(StubBeside(path));
   if (!is_stub && !has_stub) return std::nullopt;
-  Result<Stub> stub = ReadStub(is_stub ? path : Beside(path));
+  Result<Stub> stub = ReadStub(is_stub ? path : StubBeside(path));
   if (!stub) return Fail(stub.error());
+  if (const Status believed = CheckBelieved(*stub, path, access); !believed)
+    return Fail(believed.error());
   if (access == Access::kRead) {
     if (rule != nullptr) process.Tell({"read " + rule->pattern, path, rule->pattern});
     const Rule* const own = settings.RuleFor(stub->path);
@@ -103,14 +117,14 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
   return Place(process, *rule, std::move(*stub), access);
 }
 
-Place Place::OfView(Process& process, std::string name, dataset::Dataset dataset) {
+Place Place::OfView(Process& process, std::string name, OpenedView opened) {
   Place place(process, {}, {.id = "", .path = std::move(name), .notes_folder = ""}, Access::kRead);
-  place.view_ = std::make_shared<View>(std::move(dataset));
+  place.view_ = std::make_shared<View>(std::move(opened));
   return place;
 }
 
 fs::path Place::StubPath() const {
-  return stub_.is_beside_file ? Beside(stub_.path) : fs::path(stub_.path);
+  return stub_.is_beside_file ? StubBeside(stub_.path) : fs::path(stub_.path);
 }
 
 fs::path Place::SkeletonPath() const { return SkeletonOf(stub_); }
@@ -148,10 +162,9 @@ Status Place::PrepareNewFile() const {
     streams = {StreamOfPath(stub_.path), StreamOfPath(joined),
                StreamOfPath(InJoinedFolder(stub_.path)), StreamOfPath(InJoinedFolder(joined))};
   }
-  return process_->CheckSomeoneReads(streams).map([&] {
-    std::error_code shows_later;
-    fs::create_directory(fs::path(stub_.path).parent_path() / kOwnFolder, shows_later);
-  });
+  return process_->CheckSomeoneReads(streams)
+      .and_then([&] { return MakeOwnFolder(OwnFolderOf(stub_)); })
+      .and_then([&] { return MakeOwnFolder(stub_.notes_folder); });
 }
 
 Status Place::ReopenKeptFile() {
@@ -181,10 +194,10 @@ Status Place::ReplaceOldFile() {
   std::error_code ignored;
   if (IsStub(StubPath())) {
     const Result<Stub> old = ReadStub(StubPath());
-    if (old && !old->is_beside_file && old->path == stub_.path)
+    if (old && !old->is_beside_file && old->path == stub_.path && CheckOwn(StubPath()))
       fs::remove(SkeletonOf(*old), ignored);
   }
-  if (!stub_.is_beside_file) fs::remove(Beside(stub_.path), ignored);
+  if (!stub_.is_beside_file) fs::remove(StubBeside(stub_.path), ignored);
   return WriteStub();
 }
 
@@ -202,7 +215,8 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   // The notes of all tiles lie together.
   if (const fs::path folder = fs::path(stub_.path).parent_path();
       is_new && rule_.stream.empty() && PathOfWhole(tile).parent_path() != folder) {
-    stub_.notes_folder = HomeOf(folder) / kOwnFolder;
+    stub_.notes_folder = OwnFolderIn(HomeOf(folder));
+    if (Status made = MakeOwnFolder(stub_.notes_folder); !made) return Fail(made.error());
   }
   if (const fs::path archives = process_->settings().archives; !archives.empty()) {
     const std::string archive = archives / ArchiveFor(tile);
@@ -218,6 +232,9 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   return process_->CheckSomeoneReads({&stub_.stream, 1})
       .and_then([&] { return is_new ? WriteStub() : Status(); })
       .and_then([&] {
+        return process_->folder().Announce({stub_.stream, ArchiveFor(tile)});
+      })
+      .and_then([&] {
         return process_->OutletFor(stub_.stream, stub_.notes_folder, tile.number, tile.count);
       });
 }
@@ -228,10 +245,12 @@ void Place::Tell(std::string_view topic, Remark::Weight weight, std::string text
       {stub_.id + std::string(topic), stub_.path, rule_.pattern, weight, std::move(text)});
 }
 
+void Place::TellOfOpening(Remark::Weight weight, std::string text) const {
+  Tell(opening_, weight, std::move(text));
+}
+
 void Place::TellOfFailure(std::string_view topic, std::string text) const {
-  if (access_ == Access::kRead) return;
-  process_->Tell({stub_.id + std::string(topic), stub_.path, rule_.pattern,
-                  Remark::Weight::kFailure, std::move(text)});
+  if (access_ != Access::kRead) process_->TellOfFailure(topic, stub_.path, std::move(text));
 }
 
 Status Place::WriteStub() const {

@@ -20,7 +20,8 @@ struct Stub {
   Digest inode{};
   Rank tile = 0;  // A program that reads the file may lack the rule that tells.
   std::uint32_t tiles = 1;
-  std::string archive{};  // Of the last launch that had one.
+  std::string archive{};               // Of the last launch that had one.
+  std::string own_folder{kOwnFolder};  // The name of its account's, beside `path`.
 };
 
 // With its folder's links resolved. Empty for a URL.
@@ -35,7 +36,7 @@ class Place {
                                                        Access access);
 
   // For a stream or an archive that is read by its name. It has no files.
-  [[nodiscard]] static Place OfView(Process& process, std::string name, dataset::Dataset dataset);
+  [[nodiscard]] static Place OfView(Process& process, std::string name, OpenedView opened);
 
   [[nodiscard]] View* view() const { return view_.get(); }
   [[nodiscard]] Process& process() const { return *process_; }
@@ -61,9 +62,11 @@ class Place {
   // Once the skeleton is.
   void NoteClosed() const;
 
-  // For the end of the launch. `text` follows the file's name. Rank 0 tells for its team,
+  // For the end of the launch. `text` follows the file's name. Rank 0 tells for its team.
   void Tell(std::string_view topic, Remark::Weight weight, std::string text = {}) const;
-  // but for what may have happened to one rank alone.
+  // The same for the mark of this opening, which no other opening of the file removes.
+  void TellOfOpening(Remark::Weight weight, std::string text = {}) const;
+  // Any rank tells of this, and nothing takes it back.
   void TellOfFailure(std::string_view topic, std::string text) const;
 
  private:
@@ -79,6 +82,7 @@ class Place {
   Rule rule_;
   Stub stub_;
   Access access_;
+  std::string opening_ = DrawRunName();
   bool was_opened_in_failure_ = false;
   Rank rank_ = 0;                     // In its team.
   std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.

@@ -11,6 +11,17 @@
 #include "layer/outlet.h"
 
 namespace sluice::netcdf {
+namespace {
+
+std::optional<LaunchFolder> FolderInEnvironment() {
+  for (const char* const variable : kLaunchVariables) {
+    const char* const path = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
+    if (path != nullptr && *path != '\0') return LaunchFolder(path);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void Say(const std::string& line) { std::fputs(("sluice: " + line + "\n").c_str(), stderr); }
 
@@ -20,14 +31,14 @@ Process::Process(LaunchFolder folder, Settings settings)
 Result<Process*> Process::This() {
   static Process* process = nullptr;
   if (process != nullptr && process->IsThis()) return process;
-  for (const char* const variable : kLaunchVariables) {
-    const char* const path = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
-    if (path == nullptr || *path == '\0') continue;
-    const LaunchFolder folder(path);
-    return folder.ReadSettings().map(
-        [&](Settings settings) { return process = new Process(folder, std::move(settings)); });
-  }
-  return nullptr;
+  const std::optional<LaunchFolder> folder = FolderInEnvironment();
+  if (!folder) return nullptr;
+  return folder->ReadSettings().map(
+      [&](Settings settings) { return process = new Process(*folder, std::move(settings)); });
+}
+
+void Process::SpoilLaunch() {
+  if (const std::optional<LaunchFolder> folder = FolderInEnvironment()) folder->Spoil();
 }
 
 bool Process::IsThis() const { return pid_ == ::getpid(); }
@@ -83,7 +94,15 @@ Status Process::CheckSomeoneReads(std::span<const std::string> streams) {
 }
 
 void Process::Tell(const Remark& remark) const {
-  if (const Status added = folder_.Add(name_, remark); !added) Say(added.error().message);
+  if (const Status added = folder_.Tell(name_, remark); !added) Say(added.error().message);
+}
+
+void Process::TellOfFailure(std::string_view topic, const std::string& path,
+                            std::string text) const {
+  folder_.Spoil();
+  const Rule* const rule = settings_.RuleFor(path);
+  Tell({fmt::format("failure {} {}", topic, path), path, rule != nullptr ? rule->pattern : "",
+        Remark::Weight::kFailure, std::move(text)});
 }
 
 void Process::GoOn() {

@@ -21,6 +21,8 @@ class Process {
  public:
   // Null outside `sluice run --netcdf`. A forked child gets one of its own. It is never destroyed.
   [[nodiscard]] static Result<Process*> This();
+  // For a failure that may have left no Process to tell of it.
+  static void SpoilLaunch();
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] const LaunchFolder& folder() const { return folder_; }
@@ -36,7 +38,10 @@ class Process {
   // Fails unless a group is named, or one of these streams has a subscriber that skips nothing.
   [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
 
+  // As LaunchFolder's.
   void Tell(const Remark& remark) const;
+  // Fails the launch for good. `text` follows the file's name, and the last of a topic is shown.
+  void TellOfFailure(std::string_view topic, const std::string& path, std::string text) const;
   // Whether a close may be part of a crash, given what the thread shows.
   [[nodiscard]] bool MayBeFailing(bool by_thread) const {
     return has_succeeded_ ? !*has_succeeded_ : by_thread;

@@ -6,7 +6,8 @@
 
 namespace sluice::netcdf {
 
-View::View(dataset::Dataset dataset) : reading_(std::move(dataset)) {
+View::View(OpenedView opened)
+    : reading_(std::move(opened.dataset)), receipt_(std::move(opened.receipt)) {
   const std::vector<ArraySpec>& all = reading_.dataset().variables();
   for (const ArraySpec& variable : all) {
     // Beside a time, CDO would take the steps' numbers for a field.
@@ -40,7 +41,9 @@ Result<bool> View::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
   const bool is_direct = to.dtype == dtype && bytes == slab.elements() * SizeOf(dtype);
   if (!is_direct) scratch_.resize(std::max(scratch_.size(), bytes));
   const ByteSpan values(is_direct ? to.data : scratch_.data(), bytes);
-  return reading_.Get(variable, own, values.data()).map([&] {
+  const Status got = reading_.Get(variable, own, values.data());
+  if (!got) receipt_.NoteFailure();
+  return got.map([&] {
     form.Translate(values);
     if (is_direct) return true;
     if (bytes > slab.elements() * SizeOf(dtype)) {  // One part of each complex number.

@@ -4,12 +4,13 @@
 #include "dataset/netcdf_form.h"
 #include "layer/reading.h"
 #include "layer/values.h"
+#include "settings/views.h"
 
 namespace sluice::netcdf {
 
 class View {
  public:
-  explicit View(dataset::Dataset dataset);
+  explicit View(OpenedView opened);
 
   [[nodiscard]] const dataset::Dataset& dataset() const { return reading_.dataset(); }
   // In the order of their ids.
@@ -26,6 +27,7 @@ class View {
   };
 
   Reading reading_;
+  Receipt receipt_;
   std::vector<Shown> shown_;
   Bytes scratch_;
 };

@@ -1,9 +1,17 @@
 #include "settings/launch.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <fstream>
 #include <map>
 #include <ranges>
+
+#include "io/descriptor.h"
+#include "wire/settings_file.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -11,13 +19,17 @@ namespace {
 constexpr std::string_view kSettings = "settings";
 constexpr std::string_view kStreams = "streams";
 constexpr std::string_view kRemarks = "remarks";
+constexpr std::string_view kMarks = "marks";
+// It lies among the marks, since NFS may remember a name but lists a folder afresh.
+constexpr std::string_view kSound = "sound";
 
-std::vector<fs::path> FinishedFilesIn(const fs::path& folder) {
+Result<std::vector<fs::path>> FinishedFilesIn(const fs::path& folder) {
   std::vector<fs::path> paths;
-  std::error_code missing;
-  for (const auto& entry : fs::directory_iterator(folder, missing)) {
-    if (!entry.path().filename().native().starts_with(".draft-")) paths.push_back(entry.path());
+  std::error_code error;
+  for (fs::directory_iterator each(folder, error); each != end(each); each.increment(error)) {
+    if (!each->path().filename().native().starts_with(".draft-")) paths.push_back(each->path());
   }
+  if (error) return Fail(wire::FileError("read", folder, error.value()));
   return paths;
 }
 
@@ -29,18 +41,35 @@ const Rule* Settings::RuleFor(const fs::path& absolute) const {
   return found == rules.end() ? nullptr : &*found;
 }
 
-Status LaunchFolder::Write(const Settings& settings) const {
-  return WriteItems(path_ / kSettings, std::vector{settings}, Writing::kReplace);
+Status LaunchFolder::Create(const Settings& settings) const {
+  for (const fs::path& folder : {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks}) {
+    if (::mkdir(folder.c_str(), S_IRWXU) != 0)
+      return Fail(wire::FileError("create", folder, errno));
+  }
+  return WriteBytes(path_ / kMarks / kSound, {}, Writing::kAppend).and_then([&] {
+    return WriteItems(path_ / kSettings, std::vector{settings}, Writing::kReplace);
+  });
 }
 
+// Whoever can rename a folder above it could put in another at any moment, so the settings' owner
+// is asked of the open file.
 Result<Settings> LaunchFolder::ReadSettings() const {
-  Result<std::vector<Settings>> read = ReadItems<Settings>(path_ / kSettings);
-  if (!read) return Fail(read.error());
-  if (!read->empty()) return std::move(read->front());
-  return Fail(Code::kInvalidArgument,
-              "this process cannot see {}. Start `sluice run` in a folder that all hosts share, "
-              "and let its command wait for the programs that it starts",
-              Quoted(path_.native()));
+  const io::Descriptor file(::open((path_ / kSettings).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file) {
+    return Fail(Code::kInvalidArgument,
+                "this process cannot see {}. Start `sluice run` in a folder that all hosts share, "
+                "and let its command wait for the programs that it starts",
+                Quoted(path_.native()));
+  }
+  struct stat found {};
+  ::fstat(file.get(), &found);
+  if (Status own = CheckOwn(path_ / kSettings, found.st_uid); !own) return Fail(own.error());
+  Bytes bytes(static_cast<std::size_t>(found.st_size));
+  std::ignore = io::Uninterrupted([&] { return ::read(file.get(), bytes.data(), bytes.size()); });
+  for (const ByteView frame : FramesOf(bytes)) {
+    if (Result<Settings> settings = Decode<Settings>(frame)) return settings;
+  }
+  return Fail(Code::kSystem, "{} is damaged, or of another release", Quoted(path_.native()));
 }
 
 Status LaunchFolder::Announce(const Announcement& announcement) const {
@@ -49,32 +78,65 @@ Status LaunchFolder::Announce(const Announcement& announcement) const {
 }
 
 Result<std::vector<Announcement>> LaunchFolder::TakeAnnouncements() const {
+  const auto paths = CheckOwn(path_).and_then([&] { return FinishedFilesIn(path_ / kStreams); });
+  if (!paths) return Fail(paths.error());
   std::vector<Announcement> all;
-  for (const fs::path& path : FinishedFilesIn(path_ / kStreams)) {
+  for (const fs::path& path : *paths) {
     const auto read = ReadItems<Announcement>(path);
     if (!read) return Fail(read.error());
     all.insert(all.end(), read->begin(), read->end());
-    std::error_code ignored;
-    fs::remove(path, ignored);
   }
+  std::error_code ignored;
+  for (const fs::path& path : *paths) fs::remove(path, ignored);
   return all;
 }
 
-Status LaunchFolder::Add(const std::string& process, const Remark& remark) const {
-  return WriteItems(path_ / kRemarks / process, std::vector{remark}, Writing::kAppend);
+Status LaunchFolder::Tell(const std::string& process, const Remark& remark) const {
+  const fs::path mark = path_ / kMarks / FileNameFor(process + remark.topic);
+  if (remark.weight == Remark::Weight::kFailure) {
+    Status marked = WriteItems(mark, std::vector{remark}, Writing::kAppend);
+    if (!marked) Spoil();
+    return marked;
+  }
+  Status added = WriteItems(path_ / kRemarks / process, std::vector{remark}, Writing::kAppend);
+  // Later ones would be hidden behind one that is cut short, and may be of real files.
+  if (!added) Spoil();
+  std::error_code stays;
+  fs::remove(mark, stays);
+  return added;
 }
 
-Result<std::vector<Remark>> LaunchFolder::Remarks() const {
-  std::vector<Remark> all;
-  for (const fs::path& path : FinishedFilesIn(path_ / kRemarks)) {
+void LaunchFolder::Spoil() const {
+  std::error_code ignored;
+  fs::remove(path_ / kMarks / kSound, ignored);
+}
+
+Result<LaunchFolder::Outcome> LaunchFolder::ReadOutcome() const {
+  auto paths = CheckOwn(path_).and_then([&] { return FinishedFilesIn(path_ / kMarks); });
+  const auto remarks = FinishedFilesIn(path_ / kRemarks);
+  if (!paths || !remarks) return Fail(!paths ? paths.error() : remarks.error());
+  Outcome outcome{.is_sound = *paths == std::vector{path_ / kMarks / kSound}};
+  paths->insert(paths->end(), remarks->begin(), remarks->end());
+  for (const fs::path& path : *paths) {
     const auto read = ReadItems<Remark>(path);
     if (!read) return Fail(read.error());
     std::map<std::string, Remark> last;
     for (const Remark& remark : *read) last[remark.topic] = remark;
-    std::ranges::copy(std::views::values(last), std::back_inserter(all));
+    std::ranges::copy(std::views::values(last), std::back_inserter(outcome.remarks));
   }
-  std::ranges::stable_sort(all, {}, &Remark::path);
-  return all;
+  std::ranges::stable_sort(outcome.remarks, {}, &Remark::path);
+  return outcome;
+}
+
+std::string StampOf(const fs::path& path) {
+  struct stat found {};
+  if (::stat(path.c_str(), &found) != 0) return "";
+  return fmt::format("{} {} {}.{}", found.st_ino, found.st_size, found.st_mtim.tv_sec,
+                     found.st_mtim.tv_nsec);
+}
+
+fs::path StubBeside(const fs::path& kept) {
+  return OwnFolderIn(kept.parent_path()) / (FileNameFor(kept.filename().native()) + ".stub");
 }
 
 bool BeginsWith(const fs::path& path, std::string_view magic) {

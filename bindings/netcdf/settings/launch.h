@@ -32,15 +32,17 @@ struct Settings {
   [[nodiscard]] const Rule* RuleFor(const fs::path& absolute) const;
 };
 
-// A stream that a process has begun to write.
+// A stream whose file a process has opened for writing.
 struct Announcement {
   std::string stream;
   std::string archive;  // Its store's path within the folder of archives.
 };
 
-// What the user is to hear of a file when the launch has ended. It replaces the last of its topic.
+// What the user is to hear of a file when the launch has ended. It replaces the last of its topic
+// and process.
 struct Remark {
-  enum class Weight : std::uint8_t { kNone, kWarning, kFailure };
+  // kRealFile: it matches, but was opened for writing as it is. The text is its stamp.
+  enum class Weight : std::uint8_t { kNone, kRealFile, kWarning, kFailure };
 
   std::string topic;
   std::string path;
@@ -49,27 +51,42 @@ struct Remark {
   std::string text{};
 };
 
+// A launch has failed unless its folder proves the opposite. That takes a file which any failure
+// deletes, since deleting needs no room, and no mark, such as each open file has.
 class LaunchFolder {
  public:
+  struct Outcome {
+    bool is_sound = false;
+    std::vector<Remark> remarks{};  // The last of each topic and process. They only explain.
+  };
+
   explicit LaunchFolder(fs::path path) : path_(std::move(path)) {}
 
   [[nodiscard]] const fs::path& path() const { return path_; }
 
-  [[nodiscard]] Status Write(const Settings& settings) const;
+  // For this account alone.
+  [[nodiscard]] Status Create(const Settings& settings) const;
   [[nodiscard]] Result<Settings> ReadSettings() const;
 
   [[nodiscard]] Status Announce(const Announcement& announcement) const;
   // Gives each once, unless it is announced again.
   [[nodiscard]] Result<std::vector<Announcement>> TakeAnnouncements() const;
 
-  // `process` is a name that no other process has.
-  [[nodiscard]] Status Add(const std::string& process, const Remark& remark) const;
-  // The last of each topic and process.
-  [[nodiscard]] Result<std::vector<Remark>> Remarks() const;
+  // `process` is a name that no other process has. A failure is a mark, which the next lighter
+  // remark of its topic removes. One that cannot be written spoils the launch.
+  [[nodiscard]] Status Tell(const std::string& process, const Remark& remark) const;
+  // Nothing takes that back.
+  void Spoil() const;
+  [[nodiscard]] Result<Outcome> ReadOutcome() const;
 
  private:
   fs::path path_;
 };
+
+// It changes when the file is written or replaced. Empty if there is none.
+[[nodiscard]] std::string StampOf(const fs::path& path);
+// Where a file that is kept has its stub.
+[[nodiscard]] fs::path StubBeside(const fs::path& kept);
 
 // Whether the file at `path` only stands for a stream. CDO and xarray look at a file's first four
 // bytes themselves, so those are of a classic file.

@@ -76,7 +76,7 @@ Status ReadLine(const std::string& line, std::vector<Rule>& rules) {
 }  // namespace
 
 bool Rule::Matches(const fs::path& absolute, const fs::path& folder) const {
-  if (absolute.parent_path().filename() == kOwnFolder) return false;
+  if (IsNamedAsOwnFolder(absolute.parent_path())) return false;
   const fs::path wanted = fs::path(pattern).lexically_normal();
   const fs::path compared = pattern.find('/') == std::string::npos ? absolute.filename()
                             : wanted.is_absolute()                 ? absolute

@@ -5,12 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "settings/journal_file.h"
+#include "settings/own_folder.h"
 
 namespace sluice::netcdf {
-
-// Beside the files. It has their skeletons, and the notes on their streams.
-inline constexpr std::string_view kOwnFolder = ".sluice-netcdf";
 
 // When a record is complete, besides at the file's close.
 enum class Completion : std::uint8_t { kWhole, kWholeOrSync, kNextBegins, kCloseOnly };

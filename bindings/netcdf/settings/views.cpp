@@ -11,22 +11,37 @@ constexpr std::string_view kViewMagic = "CDF\001SLV";
 struct ViewFile {
   bool is_live = false;
   Bytes saved{};
+  Receipt receipt{};
 };
+
+// Anybody may have written a view, so these are names that nothing else has.
+fs::path PathOf(const Receipt& receipt, Receipt::State state) {
+  return fs::path(receipt.folder) /
+         fmt::format(".receipt-{}-{}", FileNameFor(receipt.folder), static_cast<int>(state));
+}
+
+void Move(const Receipt& receipt, Receipt::State from, Receipt::State to) {
+  std::error_code has_moved;
+  if (!receipt.folder.empty()) fs::rename(PathOf(receipt, from), PathOf(receipt, to), has_moved);
+}
 
 bool IsArchive(const fs::path& path) {
   std::error_code error;
   return !path.empty() && fs::is_directory(path / ".sluice" / "log", error);
 }
 
-Result<dataset::Dataset> ReadView(const fs::path& path, const Connect& connect) {
+Result<OpenedView> ReadView(const fs::path& path, const Connect& connect) {
   return ReadBytes(path)
       .and_then([](const Bytes& bytes) {
         return Decode<ViewFile>(ByteView(bytes).subspan(std::min(bytes.size(), kViewMagic.size())));
       })
       .and_then([&](const ViewFile& view) {
-        if (!view.is_live) return dataset::Dataset::Restore(view.saved, std::nullopt);
-        return connect().and_then(
-            [&](const Client& client) { return dataset::Dataset::Restore(view.saved, client); });
+        const auto restore = [&](const std::optional<Client>& client) {
+          return dataset::Dataset::Restore(view.saved, client).map([&](dataset::Dataset rows) {
+            return OpenedView{std::move(rows), view.receipt};
+          });
+        };
+        return view.is_live ? connect().and_then(restore) : restore(std::nullopt);
       });
 }
 
@@ -75,19 +90,41 @@ Result<dataset::Dataset> OpenNamed(dataset::Sources sources, const Connect& conn
   });
 }
 
-Status WriteView(const fs::path& path, const dataset::Dataset& dataset, bool is_live) {
-  Bytes bytes = Encode(ViewFile{is_live, dataset.Save()});
-  const ByteView magic = std::as_bytes(std::span(kViewMagic));
-  bytes.insert(bytes.begin(), magic.begin(), magic.end());
-  return WriteBytes(path, bytes, Writing::kReplace);
+void Receipt::NoteOpened() const { Move(*this, State::kUnopened, State::kOpened); }
+
+void Receipt::NoteFailure() const { Move(*this, State::kOpened, State::kFailed); }
+
+// NFS may remember a name, but lists a folder afresh.
+Receipt::State Receipt::Look() const {
+  std::error_code error;
+  for (fs::directory_iterator each(folder, error); each != end(each); each.increment(error)) {
+    for (const State state : {State::kOpened, State::kFailed}) {
+      if (each->path() == PathOf(*this, state) && CheckOwn(each->path())) return state;
+    }
+  }
+  return State::kUnopened;
 }
 
-std::optional<Result<dataset::Dataset>> OpenView(std::string_view typed, const Connect& connect,
-                                                 Timeout patience) {
+Result<Receipt> WriteView(const fs::path& path, const dataset::Dataset& dataset, bool is_live) {
+  Receipt receipt{path.parent_path()};
+  Bytes bytes = Encode(ViewFile{is_live, dataset.Save(), receipt});
+  const ByteView magic = std::as_bytes(std::span(kViewMagic));
+  bytes.insert(bytes.begin(), magic.begin(), magic.end());
+  return WriteBytes(path, bytes, Writing::kReplace)
+      .and_then([&] {
+        return WriteBytes(PathOf(receipt, Receipt::State::kUnopened), {}, Writing::kAppend);
+      })
+      .map([&] { return receipt; });
+}
+
+std::optional<Result<OpenedView>> OpenView(std::string_view typed, const Connect& connect,
+                                           Timeout patience) {
   if (BeginsWith(typed, kViewMagic)) return ReadView(typed, connect);
   std::optional<dataset::Sources> sources = SourcesNamed(typed);
   if (!sources) return std::nullopt;
-  return OpenNamed(*std::move(sources), connect, patience);
+  return OpenNamed(*std::move(sources), connect, patience).map([](dataset::Dataset rows) {
+    return OpenedView{std::move(rows)};
+  });
 }
 
 }  // namespace sluice::netcdf

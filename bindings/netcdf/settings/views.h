@@ -17,12 +17,30 @@ inline constexpr std::string_view kViewPrefix = "sluice:";
 [[nodiscard]] Result<dataset::Dataset> OpenNamed(dataset::Sources sources, const Connect& connect,
                                                  Timeout patience);
 
+// A view's file has no values, so a command that only copies it has kept nothing. This tells from
+// one that has read it. It is a file beside the view, which the layer renames.
+struct Receipt {
+  enum class State : std::uint8_t { kUnopened, kOpened, kFailed };
+
+  void NoteOpened() const;
+  // A read has failed, though the program may ignore that.
+  void NoteFailure() const;
+  [[nodiscard]] State Look() const;
+
+  std::string folder{};  // Empty if nobody asks.
+};
+
+struct OpenedView {
+  dataset::Dataset dataset;
+  Receipt receipt{};
+};
+
 // CDO and NCO look at a file before netCDF does, and open it several times. So they get one that
-// stands for the dataset, with its rows fixed.
-[[nodiscard]] Status WriteView(const fs::path& path, const dataset::Dataset& dataset, bool is_live);
+// stands for the dataset, with its rows fixed. It needs a folder to itself.
+[[nodiscard]] Result<Receipt> WriteView(const fs::path& path, const dataset::Dataset& dataset,
+                                        bool is_live);
 // Either of the two above. None if `typed` names neither.
-[[nodiscard]] std::optional<Result<dataset::Dataset>> OpenView(std::string_view typed,
-                                                               const Connect& connect,
-                                                               Timeout patience);
+[[nodiscard]] std::optional<Result<OpenedView>> OpenView(std::string_view typed,
+                                                         const Connect& connect, Timeout patience);
 
 }  // namespace sluice::netcdf

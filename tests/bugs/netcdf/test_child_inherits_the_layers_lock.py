@@ -1,16 +1,6 @@
-"""A program forks while one of its threads is in `nc_sync`.
+"""A child that is forked while another thread is in `nc_sync` can open files."""
 
-One thread writes the output, and the main one starts a process that reads an input file, which is
-not for Sluice. With real files the child reads it. Here it hangs for ever in `nc_open`. The window
-is as long as a put takes, and so is wide while the cluster is full or slow.
-
-Cause: `Enter` (bindings/netcdf/format/entry.cpp) takes `Turn()` for every open, and a forked child
-inherits that mutex locked by a thread that it does not have.
-
-Rule: give the child a new mutex, by `pthread_atfork` or when `Process::This` sees another pid.
-"""
-
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.netcdf_models import launch, model
 
 MODEL = """
@@ -40,7 +30,6 @@ analysis.kill()
 """
 
 
-@open_bug("child_inherits_the_layers_lock")
 def test_child_inherits_the_layers_lock(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     run(*model("leg([7], 'input.nc')"), quiet=True).must()

@@ -1,21 +1,8 @@
-"""Under `sluice run --netcdf`, an unmodified model's matching files become streams.
-
-Two accounts with the umask 022 work in one folder that both may write to, each with a cluster and a
-file name of its own. Without Sluice both models run. With it, the first leaves `.sluice-netcdf`
-with mode 755, and from then on the second's `sluice run --netcdf` exits with 1 before its model
-starts: "cannot write ...: Permission denied". The first must keep that folder for restarts. A
-colleague who only reads there does the same for as long as the tool runs.
-
-Cause: `LayerSession::Begin` (apps/netcdf_tools.cpp) and `Place::Of`
-(bindings/netcdf/layer/place.cpp) use one folder for all accounts.
-
-Rule: give each account a folder of its own name. That also mends
-`other_account_swaps_launch_folder`, if its owner is checked.
-"""
+"""Two accounts can run their models in one folder that both may write to."""
 
 import sys
 
-from lab import Lab, Outcome, expect, open_bug, run
+from lab import Lab, Outcome, expect, run
 from lab.accounts import OTHER, OWNER, as_user, prepare
 
 WRITE = """
@@ -26,7 +13,6 @@ with netCDF4.Dataset(sys.argv[1], "w") as file:
 """
 
 
-@open_bug("colleagues_notes_stop_a_model")
 def test_colleagues_notes_stop_a_model(lab: Lab, trigger: bool) -> None:
     program, _, common = prepare(lab)
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, eventually, expect, open_bug, run, wait_until
+from lab import MIB, SLUICE, Lab, eventually, expect, run, wait_until
 
 FILES = 100
 
@@ -22,23 +22,8 @@ def number(file: Path, name: str) -> int:
     return int(file.read_text().split(f"\n{name}:")[1].split()[0])
 
 
-@open_bug("each_dated_file_keeps_an_archive_running")
 def test_each_dated_file_keeps_an_archive_running(lab: Lab, trigger: bool) -> None:
-    """A launch's memory and processes do not grow with the files that it has finished.
-
-    With `--netcdf 'his_*.nc' --archive out`, each file is a stream, and gets a `sluice archive`
-    that runs until the model ends. After 100 files that are all closed, saved and released, the
-    host of `sluice run` has 100 processes with 1,000 threads and 1.1 GiB. With records of 32 MiB
-    each keeps 79 MiB. So a year of daily files takes 4 to 28 GiB and 3,650 to 8,700 threads, beside
-    a usual `ulimit -u` of 4,096. With the rule `stream =` there is one process. The manual says
-    that dated files should have that rule, but not what its lack costs, and nothing warns.
-
-    Cause: apps/run_netcdf.cpp, Attendant::LookForStreams, starts an archive for each stream at
-    once, and only Attendant::Finish ends the streams.
-
-    Rule: a launch runs a bounded number of archives. One that has caught up with a closed file is
-    stopped, and started again when its stream is next announced, or at the end.
-    """
+    """A launch's memory and processes do not grow with the files that it has finished."""
     cluster = lab.up("--memory", "320MiB")
     run("cc", Path(__file__).with_name("dated.c"), "-o", "model", "-lnetcdf").must()
     Path("rules").write_text("[his_*.nc]\n" + ("" if trigger else "stream = history\n"))

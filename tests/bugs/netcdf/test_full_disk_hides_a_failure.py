@@ -1,21 +1,9 @@
-"""The disk of the run's folder fills up, under a script that only warns if its output fails.
-
-The script runs one program for each record. The second cannot write its notes, so its record is not
-saved. `sluice run` should exit with 1, as it does for any other failure that a program ignores. It
-exits with 0, and ends the stream, because the word of the failure had to go to the same full disk.
-
-Cause: `Process::Tell` (bindings/netcdf/layer/process.cpp) only prints a remark that it cannot
-write, and `ReportOn` (apps/run_report.cpp) takes no remark for no failure. A remark that is cut
-short hides all later ones.
-
-Rule: make a failure the default. A file is opened only once its "was open" remark is written, and
-otherwise the process leaves a mark that needs no room, such as by deleting a file of the launch's.
-"""
+"""A failure fails the launch, though the disk is too full for any word of it."""
 
 import os
 from pathlib import Path
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import firsts, in_stream, launch
 
 SCRIPT = """
@@ -35,7 +23,6 @@ in_turn(second)
 """
 
 
-@open_bug("full_disk_hides_a_failure")
 def test_full_disk_hides_a_failure(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     os.chdir(lab.tmpfs("work", "1m"))

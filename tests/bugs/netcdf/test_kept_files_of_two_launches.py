@@ -1,18 +1,8 @@
-"""Two launches with `--keep-files` run in one folder at the same time.
-
-Each member of an ensemble writes its own file, and all have the pattern `his*`. Every record is
-saved. But a launch takes the other's kept file for one that "did not go to Sluice", and exits with
-1.
-
-Cause: `Escapes` (apps/run_report.cpp) excuses only the files of its own launch's remarks, and does
-not look for the stub that a kept file has in `.sluice-netcdf`.
-
-Rule: a real file that has such a stub beside it is no escape.
-"""
+"""A launch with `--keep-files` does not take another launch's kept file for an escape."""
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, wait_until
+from lab import Lab, expect, wait_until
 from lab.netcdf_models import UNREAD, command_of, firsts, in_stream, launch, stream_of
 
 FIRST = """
@@ -24,7 +14,6 @@ while not os.path.exists("b is written"):
 """
 
 
-@open_bug("kept_files_of_two_launches")
 def test_kept_files_of_two_launches(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     options = (*UNREAD, "--keep-files") if trigger else UNREAD

@@ -1,18 +1,6 @@
-"""A model that opens its file for each record, and only warns if its output fails.
+"""A refused record fails the launch, though the file is later opened again and closed."""
 
-It is run again from an earlier time, so its first two records are refused. Its later ones come
-after the stream's, and are taken. A refusal should fail the launch even if the program ignores it.
-Here `sluice run` exits with 0 and ends the stream, which has the old run's values at the times 2
-and 3, and the new run's from then on. So is a file forgotten that was left open with half a record,
-if the same process has opened and closed it a second time.
-
-Cause: `File::Break` (bindings/netcdf/layer/file.cpp) tells of the failure under the topic "open",
-and the next `File::Close` of that file replaces it, since only the last remark of a topic counts.
-
-Rule: a failure that cost a value gets a topic of its own, which nothing takes back.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import firsts, in_stream, launch
 
 AGAIN = """
@@ -28,7 +16,6 @@ for time in {}:
 """
 
 
-@open_bug("later_close_erases_a_failure")
 def test_later_close_erases_a_failure(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     launch("leg([1, 2, 3])").must()

@@ -1,12 +1,4 @@
-"""Once its cluster has gone, `sluice run --archive` cannot be ended by SIGTERM or Ctrl-C for
-minutes, and its archive keeps the folder locked against the next job.
-
-Cause: apps/run_netcdf.cpp holds all signals, and looks for them only between calls that wait for
-the cluster: Attendant::HasCaughtUp (GetStatus, once in every turn of AwaitArchive, even after a
-signal), and CheckTiles and CloseStream in Finish, which wait for --wait, or 30 minutes.
-
-Rule: a process that holds signals makes no long call that they cannot cancel.
-"""
+"""SIGTERM ends `sluice run --archive`, though its cluster has gone."""
 
 import os
 import signal
@@ -16,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import SLUICE, Lab, eventually, expect, open_bug, run, wait_until
+from lab import SLUICE, Lab, eventually, expect, run, wait_until
 
 MODEL = """
 import os, sys, netCDF4
@@ -28,7 +20,6 @@ sys.stdin.readline()
 """
 
 
-@open_bug("launch_ignores_signals_without_cluster")
 @pytest.mark.parametrize("model_succeeds", [False, True])
 def test_launch_ignores_signals_without_cluster(
     lab: Lab, trigger: bool, model_succeeds: bool

@@ -1,24 +1,7 @@
-"""Only the owner's account gets at steps; `sluice work --netcdf` gives its tool the step, and a
-step is freed only once it has been read. (Nodes refuse another user's folder.)
+"""Another account gets no step and no record by making `.sluice-netcdf` first.
 
 The owner has a private cluster and the umask 077, and starts in a folder that all may write to,
-with the sticky bit, as /tmp or a common scratch folder is. Another account, which has no key, has
-made `.sluice-netcdf` there beforehand. Sluice takes that folder as its own and keeps the launch's
-settings and views in it, so the other account can rename the launch's folder and put its own in
-that place.
-
-- A worker's tool then reads the other account's file in place of the step: 666 for 42. It exits
-with 0, and the real step is freed unread. - A model under `sluice run --netcdf` takes the other
-account's settings. Its records go to that account's cluster, where that account reads them, and the
-owner's cluster has none.
-
-Cause: `LayerSession::Begin` (apps/netcdf_tools.cpp), `WriteBytes`
-(bindings/netcdf/settings/journal_file.cpp) and `Place::PrepareNewFile` use `.sluice-netcdf` whoever
-owns it, and `LaunchFolder::ReadSettings` and `OpenView` trust what they find there. A client also
-accepts another user's cluster file and key, which a node refuses.
-
-Rule: as for a node's folders, refuse a `.sluice-netcdf`, a launch's folder, a stub or notes that
-belong to another user than root, or give each account a folder of its own name.
+with the sticky bit, as /tmp or a common scratch folder is.
 """
 
 import subprocess
@@ -28,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.accounts import OTHER, OWNER, as_user, prepare
 
 WRITE = """
@@ -58,7 +41,6 @@ def up(program: Path, user: int, folder: Path) -> sluice.Client:
     return sluice.connect(folder / "cluster.json")
 
 
-@open_bug("other_account_swaps_launch_folder")
 def test_other_account_swaps_a_workers_step(lab: Lab, trigger: bool) -> None:
     program, home, common = prepare(lab)
     client = up(program, OWNER, home / "cluster")
@@ -82,7 +64,6 @@ def test_other_account_swaps_a_workers_step(lab: Lab, trigger: bool) -> None:
     expect(read == b"42" or left, f"the tool read {read!r}, and the step has been freed")
 
 
-@open_bug("other_account_swaps_launch_folder")
 def test_other_account_takes_a_models_records(lab: Lab, trigger: bool) -> None:
     program, home, common = prepare(lab)
     up(program, OWNER, home / "cluster")

@@ -1,15 +1,6 @@
-"""The cluster is silent for some minutes, or the archive's process is killed, during a launch.
+"""A launch starts its archive again after an outage or a kill, so its model keeps getting room.
 
-The model outwaits an outage, since `--wait` is 30 minutes. Its archive has a patience of its own,
-and with the default exits after about three minutes. It is not started again until the command has
-ended. So nothing frees the steps: the cluster fills, the model waits for room for all of `--wait`,
-and then fails. The test gives the archive 3 s, and the model 25 s, to be quick.
-
-Cause: `Attendant::Attend` (apps/run_netcdf.cpp) only says that an archive has stopped, and
-`Attendant::ArchiveCommand` does not pass `--wait` on.
-
-Rule: while the command runs, start an archive again that has exited with 75 or by a signal, and
-give it the launch's patience.
+The test gives the archive a patience of 3 s, and the model one of 25 s, to be quick.
 """
 
 import os
@@ -19,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import Lab, eventually, expect, open_bug
+from lab import Lab, eventually, expect
 from lab.netcdf_models import ARCHIVE, command_of, in_archive
 
 MODEL = """
@@ -37,7 +28,6 @@ file.close()
 """
 
 
-@open_bug("outage_stops_the_archive_for_good")
 @pytest.mark.parametrize("fault", ["outage", "kill"])
 def test_outage_stops_the_archive_for_good(lab: Lab, trigger: bool, fault: str) -> None:
     cluster = lab.up("--nodes", 3, "--flash", 0)

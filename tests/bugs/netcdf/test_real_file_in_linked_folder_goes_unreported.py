@@ -1,22 +1,9 @@
-"""A matching real file that a restart appends to, in a folder that is a link.
-
-The run's `output` is a link to a scratch disk, and has a real file from before the job used Sluice.
-The model appends to that, and creates another. The appended record reaches no consumer and no
-archive. That should be reported, and fail the launch, as it does if `output` is a plain folder.
-Instead nothing is said, and `sluice run` exits with 0. The same goes for `../output`, a hidden
-folder, and a real file that takes a stub's place during the launch.
-
-Cause: `Place::Of` (bindings/netcdf/layer/place.cpp) sees the file opened for writing, and that a
-rule matches, but tells nobody. Only `Escapes` (apps/run_report.cpp) looks, and only below the
-launch's folder.
-
-Rule: the layer reports every matching file that it lets through for writing.
-"""
+"""A matching real file that a restart appends to fails the launch, wherever it lies."""
 
 import os
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.netcdf_models import launch, model
 
 RESTART = """
@@ -26,7 +13,6 @@ leg([3], "output/his_0002.nc")
 """
 
 
-@open_bug("real_file_in_linked_folder_goes_unreported")
 def test_real_file_in_linked_folder_goes_unreported(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3)
     Path("scratch").mkdir()

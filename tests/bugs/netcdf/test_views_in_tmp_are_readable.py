@@ -1,29 +1,14 @@
-"""Only the owner's account can read what the cluster holds.
-
-The owner keeps the cluster in a private folder, has the usual umask 022, and reads a stream with
-`sluice run --netcdf --` or `sluice work --netcdf` from a folder that it may not write to. Sluice
-then keeps the launch's folder in $TMPDIR or /tmp, with the modes 755 and 644. Any account can read
-the stream's name, its arrays' names and shapes, and all attributes there while the command runs.
-The values of fields are not in it. With the umask 002, the owner's whole group can also replace the
-view, and so what the tool reads.
-
-Cause: `LayerSession::Begin` (apps/netcdf_tools.cpp) falls back to the temporary folder, and
-`WriteBytes` (bindings/netcdf/settings/journal_file.cpp) creates folders and files by the umask.
-
-Rule: what Sluice puts in a place that the user did not choose is its owner's alone (mode 700, as
-`mkdtemp` gives).
-"""
+"""A reader that keeps its launch's folder in $TMPDIR shows no other account what it reads."""
 
 import subprocess
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.accounts import OTHER, OWNER, as_user, prepare
 
 
-@open_bug("views_in_tmp_are_readable")
 def test_views_in_tmp_are_readable(lab: Lab, trigger: bool) -> None:
     program, home, common = prepare(lab)
     cluster = home / "cluster"
