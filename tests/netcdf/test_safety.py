@@ -338,6 +338,7 @@ CUT_SHORT = [
     [
         *((program, "1 / 0", 1) for program in CUT_SHORT),
         (CUT_SHORT[0], "sys.exit(4)", 4),
+        (CUT_SHORT[0], "pass\n1 / 0", 1),
         (CUT_SHORT[0], "raise KeyboardInterrupt", 128 + signal.SIGINT),
     ],
 )
@@ -356,7 +357,7 @@ def test_an_exception_delivers_no_half_record(
     "program",
     [
         *(program.format(end="sys.exit()") for program in CUT_SHORT),
-        "with create() as f: write(f, 0, 1); write(f, 1, 2, 'u')\n1 / 0",
+        "with create() as f: write(f, 0, 1, 'u'); write(f, 1, 2, 'u')\n1 / 0",
         f"try:\n {CUT_SHORT[0].format(end='1 / 0')}\nexcept: pass\nleg([1], 'his2.nc'); 1 / 0",
     ],
 )
@@ -433,8 +434,7 @@ def test_a_compiled_program_that_closes_half_a_record(client: sluice.Client, how
     run("c++", "-O2", "half.cpp", "-o", "half", "-lnetcdf")
     program = Path("half").resolve()
     launch([program, how, 1], exits=1)
-    # A close in the program's own course completes the record, and has promised that it is saved.
-    assert series(client, "u") == ([0, 2] if how == "itself" else [0])
+    assert series(client, "u") == [0]
     client.rewind(stream_of(), 0)
     launch([program, how, 0])
     assert series(client, "u") == [0, 2]

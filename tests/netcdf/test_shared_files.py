@@ -93,10 +93,10 @@ call("close", program.file)
 @pytest.mark.usefixtures("client")
 def test_a_refusal_on_another_rank_fails_the_launch() -> None:
     calls = """
+call("begin_indep_data", program.file)
 if RANK == 1:
-    values, box = np.ones(5), (offsets([1, 0]), offsets([1, 5]))
-    call("iput_vara_double", program.file, 0, *box, values.ctypes, None)
-    assert LIBRARY.ncmpi_cancel(program.file, ALL_REQUESTS, None, None) != 0
+    values, double, one = np.ones(1), handle(MPI.DOUBLE), ctypes.c_int64(1)
+    assert LIBRARY.ncmpi_put_vard(program.file, 0, double, values.ctypes, one, double) != 0
 call("close", program.file)
 """
     assert "refused a call" in launch(ranks(2, "-c", MODEL + calls), exits=1)

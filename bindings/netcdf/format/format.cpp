@@ -1,5 +1,6 @@
 #include "format/format.h"
 
+#include "format/collectives.h"
 #include "format/real_file.h"
 #include "format/view_file.h"
 #include "layer/types.h"
@@ -10,7 +11,9 @@ namespace {
 
 struct Diverted {
   Diverted(const RealFile& skeleton, Opening& opening)
-      : real(skeleton), file(std::move(opening.place), real, std::move(opening.team)) {}
+      : real(skeleton),
+        file(std::move(opening.place), real, std::move(opening.team)),
+        collectives(real) {}
 
   // Whether the real file gets every value too.
   [[nodiscard]] bool IsKept() const { return file.place().stub().is_beside_file; }
@@ -26,7 +29,8 @@ struct Diverted {
 
   RealFile real;
   File file;
-  std::set<int> collective{};  // Variables that all ranks write together.
+  Collectives collectives;
+  bool is_mapping = false;  // In the calls that one with a map is turned into.
   bool is_changing = false;
 };
 
@@ -208,13 +212,23 @@ int Transfer(Diverted& open, const Access& access, std::size_t records, Move mov
   return *fit ? NC_NOERR : NC_ERANGE;
 }
 
-// Whether the skeleton has that variable's values. Its calls may then be collective.
-bool IsInSkeleton(Diverted& open, int variable) {
+// Whether ranks share the file, and that variable has no records. They write it to the skeleton.
+bool IsSharedAndFixed(Diverted& open, int variable) {
   if (open.file.team() == nullptr || EnterDataMode(open) != NC_NOERR || !open.file.Refresh())
     return false;
   const std::vector<Variable>& variables = open.file.header().variables;
   const auto id = static_cast<std::size_t>(variable);
   return id < variables.size() && !variables[id].has_records;
+}
+
+bool IsCollective(const Diverted& open, int variable) {
+  return open.file.team() != nullptr && !open.real.is_defining() && open.collectives.Has(variable);
+}
+
+int Settle(Diverted& open, int variable) {
+  const bool settles =
+      !open.is_mapping && !IsSharedAndFixed(open, variable) && IsCollective(open, variable);
+  return settles ? open.Answer(open.file.Settle()) : NC_NOERR;
 }
 
 int PutSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
@@ -226,39 +240,70 @@ int PutSlab(int id, int variable, const std::size_t* start, const std::size_t* c
                  : calls.put_vara(open.real.id(), variable, start, count, data, type);
     };
     if (open.file.place().access() == Place::Access::kRead) return NC_EPERM;
-    if (IsInSkeleton(open, variable)) {
-      open.file.NoteFixedWrite();
-      return put_real();
+    if (IsSharedAndFixed(open, variable)) {
+      const int status = put_real();
+      const std::size_t axes = open.file.header().variables[variable].shape.size();
+      if (status == NC_NOERR || status == NC_ERANGE)
+        open.file.NoteFixedWrite(variable,
+                                 {{start, axes}, {count, axes}, {stride, stride ? axes : 0}});
+      return status;
     }
-    const int status = Transfer(
-        open, {variable, start, count, stride, type}, UINT32_MAX,
-        [&](std::size_t place, Slab slab, DType dtype) {
-          return open.file.Write(place, slab, {static_cast<const std::byte*>(data), dtype});
-        });
+    const int status =
+        Transfer(open, {variable, start, count, stride, type}, UINT32_MAX,
+                 [&](std::size_t place, Slab slab, DType dtype) {
+                   return open.file.Write(place, slab, {static_cast<const std::byte*>(data), dtype},
+                                          {.is_collective = IsCollective(open, variable)});
+                 });
     const int kept = open.IsKept() ? put_real() : NC_NOERR;
-    const bool settles = open.collective.contains(variable) && !open.real.is_defining();
-    const int settled = settles ? open.Answer(open.file.Settle()) : NC_NOERR;
-    if (settled != NC_NOERR) return settled;
+    if (const int settled = Settle(open, variable); settled != NC_NOERR) return settled;
     return status != NC_NOERR ? status : kept;
   });
 }
 
+// netCDF's own turns such a call into a number of puts, which may differ from rank to rank.
+int PutMapped(int id, int variable, const std::size_t* start, const std::size_t* count,
+              const std::ptrdiff_t* stride, const std::ptrdiff_t* map, const void* data,
+              nc_type type) {
+  return With(id, [&](Diverted& open) {
+    open.is_mapping = true;
+    const int status =
+        TheFormat().library->put_varm(id, variable, start, count, stride, map, data, type);
+    open.is_mapping = false;
+    const int settled = Settle(open, variable);
+    return settled != NC_NOERR ? settled : status;
+  });
+}
+
+// For a call that all ranks make, and after which they know of each other's writes.
+int Exchange(Diverted& open) {
+  const bool exchanges = open.file.team() != nullptr && !open.real.is_defining();
+  return exchanges ? open.Answer(open.file.Exchange()) : NC_NOERR;
+}
+
 int ChooseAccess(int id, int variable, int access) {
   return With(id, [&](Diverted& open) {
-    constexpr int kCollective = 1;  // Only a parallel build's headers name it.
     const int status = open.real.calls().var_par_access(open.real.id(), variable, access);
-    if (status != NC_NOERR || open.file.team() == nullptr) return status;
-    open.collective.erase(variable);
-    if (access == kCollective) open.collective.insert(variable);
-    return status;
+    const bool ends_mode = status == NC_NOERR && open.collectives.NoteChoice(variable, access);
+    return ends_mode ? Exchange(open) : status;
   });
+}
+
+template <auto kEntry, class... Rest>
+void WatchFilters(int (*&entry)(int, int, Rest...)) {
+  entry = [](int id, int variable, Rest... rest) {
+    return With(id, [&](Diverted& open) {
+      const int status = (open.real.calls().*kEntry)(open.real.id(), variable, rest...);
+      if (status == NC_NOERR && open.file.team() != nullptr) open.collectives.NoteFilters(variable);
+      return status;
+    });
+  };
 }
 
 int GetSlab(int id, int variable, const std::size_t* start, const std::size_t* count,
             const std::ptrdiff_t* stride, void* data, nc_type type) {
   return With(id, [&](Diverted& open) {
     if (const NC_Dispatch& calls = open.real.calls();
-        open.IsKept() || IsInSkeleton(open, variable)) {
+        open.IsKept() || (IsSharedAndFixed(open, variable) && open.file.IsInSkeleton(variable))) {
       return stride != nullptr
                  ? calls.get_vars(open.real.id(), variable, start, count, stride, data, type)
                  : calls.get_vara(open.real.id(), variable, start, count, data, type);
@@ -330,7 +375,9 @@ void FillTable(NC_Dispatch& table, const Library& library) {
   table.abort = Abort;
   table.redef = [](int id) {
     return With(id, [](Diverted& open) {
-      return open.file.place().view() != nullptr ? NC_EPERM : open.real.Redefine();
+      if (open.file.place().view() != nullptr) return NC_EPERM;
+      const int told = Exchange(open);
+      return told != NC_NOERR ? told : open.real.Redefine();
     });
   };
   table._enddef = [](int id, Size a, Size b, Size c, Size d) {
@@ -355,33 +402,24 @@ void FillTable(NC_Dispatch& table, const Library& library) {
                       nc_type type) {
     return GetSlab(id, variable, start, count, nullptr, data, type);
   };
-  // netCDF's own turns such a call into a number of puts, which may differ from rank to rank.
-  table.put_varm = [](int id, int variable, const Size* start, const Size* count,
-                      const std::ptrdiff_t* stride, const std::ptrdiff_t* map, const void* data,
-                      nc_type type) {
-    return With(id, [&](Diverted& open) {
-      auto settles = open.collective.extract(variable);
-      const int status =
-          TheFormat().library->put_varm(id, variable, start, count, stride, map, data, type);
-      open.collective.insert(std::move(settles));
-      return status;
-    });
-  };
+  table.put_varm = PutMapped;
   table.get_varm = library.get_varm;
 
   ForwardAll<Effect::kDefines, &T::rename_dim, &T::rename_att, &T::del_att, &T::put_att,
              &T::rename_var, &T::def_var_fill>(table);
-  ForwardAll<
-      Effect::kNone, &T::set_fill, &T::inq_format, &T::inq_format_extended, &T::inq, &T::inq_type,
-      &T::inq_dimid, &T::inq_unlimdim, &T::inq_att, &T::inq_attid, &T::inq_attname, &T::get_att,
-      &T::inq_varid, &T::inq_var_all, &T::show_metadata, &T::inq_unlimdims, &T::inq_grps,
-      &T::inq_grpname, &T::inq_grpname_full, &T::inq_grp_parent, &T::inq_varids, &T::inq_dimids,
-      &T::inq_typeids, &T::rename_grp, &T::inq_user_type, &T::inq_typeid, &T::inq_compound_field,
-      &T::inq_compound_fieldindex, &T::put_vlen_element, &T::get_vlen_element, &T::inq_enum_member,
-      &T::inq_enum_ident, &T::def_var_deflate, &T::def_var_fletcher32, &T::def_var_chunking,
-      &T::def_var_endian, &T::def_var_filter, &T::set_var_chunk_cache, &T::get_var_chunk_cache,
-      &T::inq_var_filter_ids, &T::inq_var_filter_info, &T::inq_var_quantize, &T::inq_filter_avail>(
-      table);
+  ForwardAll<Effect::kNone, &T::set_fill, &T::inq_format, &T::inq_format_extended, &T::inq,
+             &T::inq_type, &T::inq_dimid, &T::inq_unlimdim, &T::inq_att, &T::inq_attid,
+             &T::inq_attname, &T::get_att, &T::inq_varid, &T::inq_var_all, &T::show_metadata,
+             &T::inq_unlimdims, &T::inq_grps, &T::inq_grpname, &T::inq_grpname_full,
+             &T::inq_grp_parent, &T::inq_varids, &T::inq_dimids, &T::inq_typeids, &T::rename_grp,
+             &T::inq_user_type, &T::inq_typeid, &T::inq_compound_field, &T::inq_compound_fieldindex,
+             &T::put_vlen_element, &T::get_vlen_element, &T::inq_enum_member, &T::inq_enum_ident,
+             &T::def_var_chunking, &T::def_var_endian, &T::set_var_chunk_cache,
+             &T::get_var_chunk_cache, &T::inq_var_filter_ids, &T::inq_var_filter_info,
+             &T::inq_var_quantize, &T::inq_filter_avail>(table);
+  WatchFilters<&T::def_var_deflate>(table.def_var_deflate);
+  WatchFilters<&T::def_var_fletcher32>(table.def_var_fletcher32);
+  WatchFilters<&T::def_var_filter>(table.def_var_filter);
   table.inq_type_equal = [](int, nc_type one, int, nc_type other, int* equal) {
     if (equal != nullptr) *equal = one == other ? 1 : 0;
     return NC_NOERR;

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "format/pnetcdf_file.h"
+#include "format/pnetcdf_requests.h"
 #include "layer/file.h"
 #include "layer/unwinding.h"
 
@@ -12,7 +13,10 @@ namespace sluice::netcdf {
 namespace pnetcdf {
 namespace {
 
-constexpr int kSizesDiffer = -209;  // NC_EIOMISMATCH
+constexpr int kSizesDiffer = -209;   // NC_EIOMISMATCH
+constexpr int kBufferInUse = -218;   // NC_EPENDINGBPUT
+constexpr int kBufferFull = -219;    // NC_EINSUFFBUF
+constexpr int kStillPending = -236;  // NC_EPENDING
 
 struct Diverted {
   Diverted(const Library& library, int id, const Handle& handle, Opening& opening)
@@ -26,20 +30,13 @@ struct Diverted {
   [[nodiscard]] int Answer(const Status& status) const {
     return status ? NC_NOERR : Failed(file.place().stub().path, status.error());
   }
-  // Null unless it is one with records.
-  [[nodiscard]] const Variable* RecordVariable(int variable) const {
-    const std::vector<Variable>& all = file.header().variables;
-    const auto id = static_cast<std::size_t>(variable);
-    return id < all.size() && all[id].has_records ? &all[id] : nullptr;
-  }
 
   RealFile real;
   File file;
   Driver driver;
   bool is_classic;
   bool is_defining;
-  bool awaits_fixed = false;    // A request for a fixed variable may be pending.
-  bool awaits_records = false;  // The program has yet to wait for one that was copied at once.
+  Requests requests;
 };
 
 // By the real driver's record. A program may close its files as it exits, so it is never destroyed.
@@ -59,6 +56,10 @@ int FirstFailure(int one, int other) { return one != NC_NOERR ? one : other; }
 
 // ---- Values
 
+std::size_t AxesOf(const Variable& variable) {
+  return variable.shape.size() + (variable.has_records ? 1 : 0);
+}
+
 // Any of PnetCDF's ways to say which elements are meant, and where they are in memory.
 struct Request {
   int variable;
@@ -69,7 +70,7 @@ struct Request {
   const Offset* map;
   Offset memory_count;  // -1: as many as the slabs have.
   MpiHandle memory_type;
-  int flags;
+  int flags = 0;
 
   [[nodiscard]] Slab SlabOf(int i, std::size_t axes) const {
     static constexpr std::array<std::size_t, kMaxAxes + 1> kOnes{1, 1, 1, 1, 1, 1, 1, 1, 1};
@@ -78,6 +79,49 @@ struct Request {
             {is_one ? kOnes.data() : reinterpret_cast<const std::size_t*>(counts[i]), axes},
             {stride, stride != nullptr ? axes : 0}};
   }
+  [[nodiscard]] std::size_t ElementsOf(const Variable& variable) const {
+    std::size_t elements = 0;
+    for (int i = 0; i < slabs && (flags & kZero) == 0; ++i)
+      elements += SlabOf(i, AxesOf(variable)).elements();
+    return elements;
+  }
+};
+
+// A request with copies of all that a program may change or free before its wait.
+class KeptRequest {
+ public:
+  KeptRequest(const Request& request, std::size_t axes, const Diverted& open)
+      : request_(request), library_(open.real.library()) {
+    const auto keep = [&](const Offset* numbers) {
+      return numbers != nullptr ? numbers_.emplace_back(numbers, numbers + axes).data() : nullptr;
+    };
+    for (int i = 0; i < request.slabs; ++i) {
+      starts_.push_back(keep(request.starts[i]));
+      counts_.push_back(keep(request.counts != nullptr ? request.counts[i] : nullptr));
+    }
+    request_.starts = starts_.data();
+    request_.counts = counts_.data();
+    request_.stride = keep(request.stride);
+    request_.map = keep(request.map);
+    owns_type_ = !open.file.team()->IsNullType(request.memory_type) &&
+                 !library_.DTypeOf(request.memory_type) &&
+                 library_.copy_type(request.memory_type, &request_.memory_type) == 0;
+  }
+  KeptRequest(const KeptRequest&) = delete;
+  KeptRequest& operator=(const KeptRequest&) = delete;
+  ~KeptRequest() {
+    if (owns_type_) library_.free_type(&request_.memory_type);
+  }
+
+  [[nodiscard]] const Request& request() const { return request_; }
+
+ private:
+  Request request_;
+  const Library& library_;
+  std::vector<std::vector<Offset>> numbers_;
+  std::vector<const Offset*> starts_;
+  std::vector<const Offset*> counts_;
+  bool owns_type_ = false;
 };
 
 // Copies between packed elements and those that the request's map spreads out.
@@ -94,11 +138,12 @@ void ForEachMapped(const Request& request, Slab slab, Copy copy) {
 
 // Writes, if `data` is const, and otherwise reads.
 template <class Byte>
-int Transfer(Diverted& open, const Request& request, const Variable& variable, Byte* data) {
+int Transfer(Diverted& open, const Request& request, Byte* data, Timing timing = {}) {
   constexpr bool kWrites = std::is_const_v<Byte>;
-  const std::size_t axes = variable.shape.size() + 1;
-  std::size_t elements = 0;
-  for (int i = 0; i < request.slabs; ++i) elements += request.SlabOf(i, axes).elements();
+  if ((request.flags & kZero) != 0) return NC_NOERR;
+  const Variable& variable = open.file.header().variables.at(request.variable);
+  const std::size_t axes = AxesOf(variable);
+  const std::size_t elements = request.ElementsOf(variable);
   if (elements == 0) return NC_NOERR;
 
   const Team& team = *open.file.team();
@@ -148,7 +193,7 @@ int Transfer(Diverted& open, const Request& request, const Variable& variable, B
     const auto id = static_cast<std::size_t>(request.variable);
     Result<bool> fit;
     if constexpr (kWrites) {
-      fit = open.file.Write(id, slab, {packed, *dtype});
+      fit = open.file.Write(id, slab, {packed, *dtype}, timing);
     } else {
       fit = open.file.Read(id, slab, {packed, *dtype});
     }
@@ -163,56 +208,120 @@ int Transfer(Diverted& open, const Request& request, const Variable& variable, B
   return all_fit ? NC_NOERR : NC_ERANGE;
 }
 
-// A request that does not block is served at once, and leaves nothing to wait for.
-template <class Data, class Real>
-int Serve(Diverted& open, const Request& request, Data* data, bool blocks, Real real) {
-  constexpr bool kWrites = std::is_const_v<Data>;
-  if (const Status fresh = open.file.Refresh(); !fresh) return open.Answer(fresh);
-  const Variable* const variable = open.RecordVariable(request.variable);
-  if (variable == nullptr && kWrites) {
-    open.file.NoteFixedWrite();
-    open.awaits_fixed |= !blocks;
-  }
-  if (variable == nullptr || (!kWrites && open.IsKept())) return real();
+bool WentThrough(int status) { return status == NC_NOERR || status == NC_ERANGE; }
 
-  using Byte = std::conditional_t<kWrites, const std::byte, std::byte>;
-  int status = (request.flags & kZero) != 0
-                   ? NC_NOERR
-                   : Transfer(open, request, *variable, static_cast<Byte*>(data));
-  if (!kWrites) return status;
-  open.awaits_records |= !blocks;
-  if (open.IsKept()) status = FirstFailure(status, real());
-  const bool settles = blocks && (request.flags & kCollective) != 0;
-  return FirstFailure(settles ? open.Answer(open.file.Settle()) : NC_NOERR, status);
+// Whether the real driver alone serves it. A rank that only takes part may name no variable.
+bool IsForSkeleton(const Diverted& open, const Request& request, bool writes) {
+  const std::vector<Variable>& all = open.file.header().variables;
+  const auto id = static_cast<std::size_t>(request.variable);
+  if (id >= all.size()) return true;
+  return writes ? !all[id].has_records : open.IsKept() || open.file.IsInSkeleton(id);
 }
 
-// The last of `rest` is the flags. Before them, a request that does not block has its id.
+template <class Real>
+int Put(Diverted& open, const Request& request, const void* data, Timing timing, Real real) {
+  if (!IsForSkeleton(open, request, true)) {
+    const int status = Transfer(open, request, static_cast<const std::byte*>(data), timing);
+    return open.IsKept() ? FirstFailure(status, real()) : status;
+  }
+  const int status = real();
+  for (int i = 0; i < request.slabs && WentThrough(status) && (request.flags & kZero) == 0; ++i) {
+    const Variable& variable = open.file.header().variables.at(request.variable);
+    open.file.NoteFixedWrite(request.variable, request.SlabOf(i, AxesOf(variable)), timing.ticket);
+  }
+  return status;
+}
+
+template <class Data, class Real>
+int Block(Diverted& open, const Request& request, Data* data, Real real) {
+  if constexpr (std::is_const_v<Data>) {
+    const bool is_collective = (request.flags & kCollective) != 0;
+    const int status = Put(open, request, data, {.is_collective = is_collective}, real);
+    const bool settles = is_collective && !IsForSkeleton(open, request, true);
+    return FirstFailure(settles ? open.Answer(open.file.Settle()) : NC_NOERR, status);
+  } else {
+    return IsForSkeleton(open, request, false)
+               ? real()
+               : Transfer(open, request, static_cast<std::byte*>(data));
+  }
+}
+
+int InquireBuffer(const Diverted& open, void* file, Offset& used, Offset& size) {
+  return open.driver.inq_misc(file, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, &used,
+                              &size);
+}
+
+// The values of a put are copied at once, as PnetCDF's may be. Nothing else shows before the wait.
+template <class Data, class Real>
+int Post(Diverted& open, void* file, const Request& request, Data* data, int* id, Real real) {
+  constexpr bool kWrites = std::is_const_v<Data>;
+  if (id != nullptr) *id = kNoRequest;
+  const Variable& variable = open.file.header().variables.at(request.variable);
+  const auto bytes = static_cast<Offset>(request.ElementsOf(variable) * SizeOf(variable.dtype));
+  Posted posted{.ticket = open.requests.NextTicket(), .writes = kWrites};
+  const auto post_real = [&] { return real(&posted.real_id); };
+  if (bytes == 0) return post_real();
+  int status = NC_NOERR;
+  if constexpr (kWrites) {
+    if (variable.has_records && !open.IsKept() && (request.flags & kBuffered) != 0) {
+      Offset used = 0;
+      Offset size = 0;
+      InquireBuffer(open, file, used, size);
+      if (bytes > size - used) return kBufferFull;
+      posted.buffered_bytes = bytes;
+    }
+    status = Put(open, request, data, {posted.ticket}, post_real);
+  } else if (IsForSkeleton(open, request, false)) {
+    status = post_real();
+  } else {
+    posted.read = [&open, data,
+                   kept = std::make_shared<KeptRequest>(request, AxesOf(variable), open)] {
+      return Transfer(open, kept->request(), static_cast<std::byte*>(data));
+    };
+  }
+  if (!WentThrough(status)) return status;
+  const int own = open.requests.Add(std::move(posted));
+  if (id != nullptr) *id = own;
+  return status;
+}
+
+// `real` takes what `rest` is: the flags, and before them the id of a request that does not block.
+template <class Data, class Real, class... Rest>
+int Serve(void* file, Request request, Data* data, Real real, Rest... rest) {
+  return With(file, [&](Diverted& open) {
+    if (const Status fresh = open.file.Refresh(); !fresh) return open.Answer(fresh);
+    const Driver& driver = open.real.driver();
+    request.flags = std::get<int>(std::tuple(rest...));
+    if constexpr (sizeof...(Rest) == 1) {
+      return Block(open, request, data, [&] { return real(driver, request.flags); });
+    } else {
+      return Post(open, file, request, data, std::get<int*>(std::tuple(rest...)),
+                  [&](int* id) { return real(driver, id, request.flags); });
+    }
+  });
+}
+
 template <auto kEntry, class Data, class... Rest>
 int ServeSlab(void* file, int variable, const Offset* start, const Offset* count,
               const Offset* stride, const Offset* map, Data* data, Offset memory_count,
               MpiHandle type, Rest... rest) {
-  return With(file, [&](Diverted& open) {
-    const int flags = std::get<int>(std::tuple(rest...));
-    return Serve(open, {variable, 1, &start, &count, stride, map, memory_count, type, flags}, data,
-                 sizeof...(Rest) == 1, [&] {
-                   return (open.real.driver().*kEntry)(file, variable, start, count, stride, map,
-                                                       data, memory_count, type, rest...);
-                 });
-  });
+  const auto real = [&](const Driver& driver, Rest... own) {
+    return (driver.*kEntry)(file, variable, start, count, stride, map, data, memory_count, type,
+                            own...);
+  };
+  return Serve(file, {variable, 1, &start, &count, stride, map, memory_count, type}, data, real,
+               rest...);
 }
 
 template <auto kEntry, class Data, class... Rest>
 int ServeSlabs(void* file, int variable, int slabs, Offset* const* starts, Offset* const* counts,
                Data* data, Offset memory_count, MpiHandle type, Rest... rest) {
-  return With(file, [&](Diverted& open) {
-    const int flags = std::get<int>(std::tuple(rest...));
-    return Serve(open,
-                 {variable, slabs, starts, counts, nullptr, nullptr, memory_count, type, flags},
-                 data, sizeof...(Rest) == 1, [&] {
-                   return (open.real.driver().*kEntry)(file, variable, slabs, starts, counts, data,
-                                                       memory_count, type, rest...);
-                 });
-  });
+  const auto real = [&](const Driver& driver, Rest... own) {
+    return (driver.*kEntry)(file, variable, slabs, starts, counts, data, memory_count, type,
+                            own...);
+  };
+  return Serve(file, {variable, slabs, starts, counts, nullptr, nullptr, memory_count, type}, data,
+               real, rest...);
 }
 
 int Refuse(Diverted& open, std::string_view what) {
@@ -228,17 +337,53 @@ void RefuseFileTypes(int (*&entry)(void*, Rest...)) {
   };
 }
 
-int Wait(void* file, int count, int* requests, int* statuses, int flags) {
+// As in PnetCDF, the writes take effect before the reads.
+int Wait(void* file, int count, int* ids, int* statuses, int flags) {
   return With(file, [&](Diverted& open) {
-    const int status = open.real.driver().wait(file, count, requests, statuses, flags);
-    if (open.awaits_fixed) open.file.NoteFixedWrite();
-    int pending = 0;
-    open.real.library().inq_nreqs(open.real.id(), &pending);
-    open.awaits_fixed = open.awaits_fixed && pending > 0;
-    open.awaits_records = false;
-    const bool settles = (flags & kCollective) != 0 && !open.is_defining;
-    return FirstFailure(settles ? open.Answer(open.file.Settle()) : NC_NOERR, status);
+    const bool is_collective = (flags & kIndependent) == 0;
+    if (open.is_defining || is_collective == open.real.is_independent())
+      return open.real.driver().wait(file, 0, nullptr, nullptr, flags);  // It says what is wrong.
+    Requests::Taken taken = open.requests.Take(count, ids, statuses);
+    taken.PassOn([&](int reals, int* real_ids, int* real_statuses) {
+      return open.real.driver().wait(file, reals, real_ids, real_statuses, flags);
+    });
+    for (const Posted& posted : taken.all) open.file.Complete({posted.ticket, is_collective});
+    if (const Status told = is_collective ? open.file.Exchange() : Status(); !told)
+      return open.Answer(told);
+    for (const Posted& posted : taken.all) {
+      if (posted.read) taken.Note(posted, posted.read());
+    }
+    return FirstFailure(is_collective ? open.Answer(open.file.SendComplete()) : NC_NOERR,
+                        taken.status);
   });
+}
+
+int Cancel(void* file, int count, int* ids, int* statuses) {
+  return With(file, [&](Diverted& open) {
+    if (open.is_defining && count != 0) return NC_EINDEFINE;
+    Requests::Taken taken = open.requests.TakeNamed(count, ids, statuses);
+    taken.PassOn([&](int reals, int* real_ids, int* real_statuses) {
+      return open.real.driver().cancel(file, reals, real_ids, real_statuses);
+    });
+    for (const Posted& posted : taken.all) open.file.Cancel(posted.ticket);
+    return taken.status;
+  });
+}
+
+// The last three of `rest` are those that the layer answers for.
+template <class... Rest>
+void CountRequests(int (*&entry)(void*, Rest...)) {
+  entry = [](void* file, Rest... rest) {
+    return With(file, [&](Diverted& open) {
+      const int status = open.real.driver().inq_misc(file, rest...);
+      const std::tuple all(rest...);
+      int* const requests = std::get<sizeof...(Rest) - 3>(all);
+      Offset* const used = std::get<sizeof...(Rest) - 2>(all);
+      if (status == NC_NOERR && requests != nullptr) *requests = open.requests.size();
+      if (status == NC_NOERR && used != nullptr) *used += open.requests.buffered_bytes();
+      return status;
+    });
+  };
 }
 
 // ---- Modes and definitions
@@ -255,6 +400,18 @@ void Watch(int (*&entry)(void*, Rest...)) {
   };
 }
 
+// In independent mode, these calls are where PnetCDF makes the ranks agree.
+template <auto kEntry, auto kAfter>
+int Agreeing(void* file) {
+  return With(file, [&](Diverted& open) {
+    const int told = open.real.is_independent() ? open.Answer(open.file.Exchange()) : NC_NOERR;
+    const int status = (open.real.driver().*kEntry)(file);
+    if (status == NC_NOERR) kAfter(open);
+    return FirstFailure(told, status);
+  });
+}
+
+void Unchanged(Diverted& /*open*/) {}
 void Defined(Diverted& open) { open.file.NoteDefinition(); }
 template <bool kIsDefining>
 void SetDefining(Diverted& open) {
@@ -272,9 +429,11 @@ int Close(void* file) {
   return With(file, [&](Diverted& open) {
     const Driver& real = open.real.driver();
     int status = open.is_defining ? real.enddef(file) : NC_NOERR;
-    open.file
-        .NoteDefinition();  // ncmpi_copy_att goes to the driver of the file that it copies from.
+    // ncmpi_copy_att goes to the driver of the file that it copies from.
+    open.file.NoteDefinition();
     if (status == NC_NOERR) status = open.Answer(open.file.Close(may_be_failing));
+    // PnetCDF drops the requests that nobody has waited for.
+    if (open.requests.size() > 0) status = FirstFailure(status, kStillPending);
     const Place place = open.file.place();
     Files().erase(file);
     status = FirstFailure(status, real.close(file));
@@ -287,6 +446,11 @@ void TakeOver(Driver& driver) {
   using D = Driver;
   driver.close = Close;
   driver.wait = Wait;
+  driver.cancel = Cancel;
+  driver.redef = Agreeing<&D::redef, SetDefining<true>>;
+  driver.end_indep_data = Agreeing<&D::end_indep_data, SetIndependent<false>>;
+  driver.sync_numrecs = Agreeing<&D::sync_numrecs, Unchanged>;
+  CountRequests(driver.inq_misc);
   driver.abort = [](void* file) {
     return With(file, [&](Diverted& open) {
       const Driver& real = open.real.driver();
@@ -302,11 +466,10 @@ void TakeOver(Driver& driver) {
       return status == NC_NOERR && open.IsKept() ? open.real.driver().sync(file) : status;
     });
   };
-  driver.cancel = [](void* file, int count, int* requests, int* statuses) {
+  driver.buffer_detach = [](void* file) {
     return With(file, [&](Diverted& open) {
-      if (open.awaits_records)
-        return Refuse(open, "ncmpi_cancel, since it takes a record's values at once");
-      return open.real.driver().cancel(file, count, requests, statuses);
+      return open.requests.buffered_bytes() > 0 ? kBufferInUse
+                                                : open.real.driver().buffer_detach(file);
     });
   };
   driver.inq_dim = [](void* file, int dimension, char* name, Offset* length) {
@@ -334,9 +497,7 @@ void TakeOver(Driver& driver) {
 
   Watch<&D::enddef, SetDefining<false>>(driver.enddef);
   Watch<&D::enddef_padded, SetDefining<false>>(driver.enddef_padded);
-  Watch<&D::redef, SetDefining<true>>(driver.redef);
   Watch<&D::begin_indep_data, SetIndependent<true>>(driver.begin_indep_data);
-  Watch<&D::end_indep_data, SetIndependent<false>>(driver.end_indep_data);
   Watch<&D::def_var, Defined>(driver.def_var);
   Watch<&D::put_att, Defined>(driver.put_att);
   Watch<&D::rename_att, Defined>(driver.rename_att);

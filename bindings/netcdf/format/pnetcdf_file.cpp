@@ -10,7 +10,9 @@
 namespace sluice::netcdf::pnetcdf {
 namespace {
 
-constexpr int kBlockingTypedRead = 0x8 | 0x20 | 0x80;
+constexpr int kWrite = 0x4;
+constexpr int kRead = 0x8;
+constexpr int kBlockingAndTyped = 0x20 | 0x80;
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
@@ -25,7 +27,6 @@ Result<Library> Library::Of(void* handle) {
   find(library.driver, "ncmpio_inq_driver");
   find(library.close, "ncmpi_close");
   find(library.strerror, "ncmpi_strerror");
-  find(library.inq_nreqs, "ncmpi_inq_nreqs");
   find(library.inq, "ncmpi_inq");
   find(library.inq_var, "ncmpi_inq_var");
   find(library.inq_attname, "ncmpi_inq_attname");
@@ -33,6 +34,8 @@ Result<Library> Library::Of(void* handle) {
   find(library.get_att, "ncmpi_get_att");
   find(library.mpi_type, "ncmpii_nc2mpitype");
   find(library.decode_type, "ncmpii_dtype_decode");
+  find(library.copy_type, "MPI_Type_dup");
+  find(library.free_type, "MPI_Type_free");
   const std::string_view release = version != nullptr ? version() : "";
   const auto is_release = [&](const char* known) { return release.starts_with(known); };
   if (find.missing() != nullptr ||
@@ -112,18 +115,24 @@ Result<std::vector<Attribute>> RealFile::AttributesOf(int variable, int count) c
   return Checked(status).map([&] { return std::move(all); });
 }
 
-Status RealFile::Load(std::size_t id, const Variable& variable, const Box& box, ByteSpan to) {
+template <class Data>
+Status RealFile::Move(Driver::Slab<Data*> entry, int flags, std::size_t id,
+                      const Variable& variable, const Box& box, Data* data) const {
   const std::vector<Offset> start(box.start.begin(), box.start.end());
   const std::vector<Offset> count(box.count.begin(), box.count.end());
   const auto type =
       std::ranges::find(library_.types, variable.dtype, &std::pair<MpiHandle, DType>::second);
-  return Checked(driver_.get_var(
-      file_, static_cast<int>(id), start.data(), count.data(), nullptr, nullptr, to.data(), -1,
-      type->first, kBlockingTypedRead | (is_independent_ ? kIndependent : kCollective)));
+  flags |= kBlockingAndTyped | (is_independent_ ? kIndependent : kCollective);
+  return Checked(entry(file_, static_cast<int>(id), start.data(), count.data(), nullptr, nullptr,
+                       data, -1, type->first, flags));
 }
 
-Status RealFile::Store(std::size_t /*id*/, const Variable& /*variable*/, ByteView /*all*/) {
-  Panic("a shared file's fixed variables go straight to its skeleton");
+Status RealFile::Load(std::size_t id, const Variable& variable, const Box& box, ByteSpan to) {
+  return Move<void>(driver_.get_var, kRead, id, variable, box, to.data());
+}
+
+Status RealFile::Store(std::size_t id, const Variable& variable, const Box& box, ByteView from) {
+  return Move<const void>(driver_.put_var, kWrite, id, variable, box, from.data());
 }
 
 Status RealFile::Sync() { return Checked(driver_.sync(file_)); }

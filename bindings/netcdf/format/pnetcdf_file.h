@@ -13,6 +13,7 @@ using Offset = std::int64_t;
 inline constexpr int kCollective = 0x1;
 inline constexpr int kIndependent = 0x2;
 inline constexpr int kZero = 0x10;  // This rank only takes part. Its other arguments may be wrong.
+inline constexpr int kBuffered = 0x200;
 
 // Each takes the driver's own record of the file first.
 struct Driver {
@@ -32,7 +33,10 @@ struct Driver {
   int (*sync)(void*);
   Other flush;
   int (*abort)(void*);
-  Other set_fill, inq, inq_misc, sync_numrecs;
+  Other set_fill, inq;
+  int (*inq_misc)(void*, int*, char*, int*, int*, int*, int*, Offset*, Offset*, Offset*, Offset*,
+                  Offset*, void*, int* requests, Offset* buffer_used, Offset* buffer_size);
+  int (*sync_numrecs)(void*);
   int (*begin_indep_data)(void*);
   int (*end_indep_data)(void*);
   Other def_dim, inq_dimid;
@@ -57,7 +61,8 @@ struct Driver {
   Slab<const void*, int*> iput_var, bput_var;
   Slabs<void*, int*> iget_varn;
   Slabs<const void*, int*> iput_varn, bput_varn;
-  Other buffer_attach, buffer_detach;
+  Other buffer_attach;
+  int (*buffer_detach)(void*);
   int (*wait)(void*, int, int*, int*, int);
   int (*cancel)(void*, int, int*, int*);
 };
@@ -81,7 +86,6 @@ struct Library {
   int (*check_id)(int, Handle**) = nullptr;
   const Driver* (*driver)() = nullptr;
   int (*close)(int) = nullptr;
-  int (*inq_nreqs)(int, int*) = nullptr;
   const char* (*strerror)(int) = nullptr;
   int (*inq)(int, int*, int*, int*, int*) = nullptr;
   int (*inq_var)(int, int, char*, int*, int*, int*, int*) = nullptr;
@@ -90,6 +94,8 @@ struct Library {
   int (*get_att)(int, int, const char*, void*) = nullptr;
   MpiHandle (*mpi_type)(int) = nullptr;
   int (*decode_type)(MpiHandle, MpiHandle*, int*, Offset*, int*, int*) = nullptr;
+  int (*copy_type)(MpiHandle, MpiHandle*) = nullptr;
+  int (*free_type)(MpiHandle*) = nullptr;
   std::vector<std::pair<MpiHandle, DType>> types{};
 };
 
@@ -101,14 +107,19 @@ class RealFile final : public Skeleton {
   [[nodiscard]] const Library& library() const { return library_; }
   [[nodiscard]] int id() const { return id_; }
   [[nodiscard]] const Driver& driver() const { return driver_; }
+  [[nodiscard]] bool is_independent() const { return is_independent_; }
   void set_independent(bool is_independent) { is_independent_ = is_independent; }
 
   Result<Header> Describe() override;
   Status Load(std::size_t id, const Variable& variable, const Box& box, ByteSpan to) override;
-  Status Store(std::size_t id, const Variable& variable, ByteView all) override;
+  Status Store(std::size_t id, const Variable& variable, const Box& box, ByteView from) override;
   Status Sync() override;
+  [[nodiscard]] bool MayChangeUnseen() const override { return true; }
 
  private:
+  template <class Data>
+  [[nodiscard]] Status Move(Driver::Slab<Data*> entry, int flags, std::size_t id,
+                            const Variable& variable, const Box& box, Data* data) const;
   [[nodiscard]] Status Checked(int status) const;
   [[nodiscard]] Result<std::vector<Attribute>> AttributesOf(int variable, int count) const;
 

@@ -15,7 +15,6 @@ struct OpenFile {
 };
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
-constexpr std::array<std::size_t, kMaxAxes> kOrigin{};
 constexpr std::size_t kOne = 1;
 
 }  // namespace
@@ -86,8 +85,9 @@ Result<Header> RealFile::Describe() {
   for (int id = 0; id < dimensions && status == NC_NOERR; ++id) {
     Name name{};
     std::size_t length = 0;
-    status = calls_->inq_dim(id_, id, name.data(), &length);
-    header.dimensions.push_back({name.data(), id == unlimited ? 0 : length});
+    // To ask for an unlimited length is collective, and one rank may be here alone.
+    status = calls_->inq_dim(id_, id, name.data(), id == unlimited ? nullptr : &length);
+    header.dimensions.push_back({name.data(), length});
   }
   for (int id = 0; id < variables && status == NC_NOERR; ++id) {
     Result<Variable> variable = VariableOf(id, header);
@@ -153,10 +153,12 @@ Status RealFile::Load(std::size_t id, const Variable& /*variable*/, const Box& b
                                   to.empty() ? &unused : to.data(), NC_NAT));
 }
 
-Status RealFile::Store(std::size_t id, const Variable& variable, ByteView all) {
-  return Checked(calls_->put_vara(id_, static_cast<int>(id), kOrigin.data(),
-                                  variable.shape.empty() ? &kOne : variable.shape.data(),
-                                  all.data(), NC_NAT));
+Status RealFile::Store(std::size_t id, const Variable& /*variable*/, const Box& box,
+                       ByteView from) {
+  const std::byte unused{};
+  return Checked(calls_->put_vara(id_, static_cast<int>(id), box.start.data(),
+                                  box.count.empty() ? &kOne : box.count.data(),
+                                  from.empty() ? &unused : from.data(), NC_NAT));
 }
 
 Status RealFile::Sync() { return Checked(calls_->sync(id_)); }

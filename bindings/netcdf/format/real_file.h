@@ -52,7 +52,7 @@ class RealFile final : public Skeleton {
 
   Result<Header> Describe() override;
   Status Load(std::size_t id, const Variable& variable, const Box& box, ByteSpan to) override;
-  Status Store(std::size_t id, const Variable& variable, ByteView all) override;
+  Status Store(std::size_t id, const Variable& variable, const Box& box, ByteView from) override;
   Status Sync() override;
 
  private:

@@ -39,7 +39,15 @@ File::~File() {
 
 Status File::Begin() {
   const Status begun =
-      Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume());
+      Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume())
+          .and_then([&] { return FillSkeleton(); })
+          .and_then([&] {
+            if (place_.access() != Place::Access::kChange) return Status();
+            Arrears open = arrears_;
+            open.is_blank = false;
+            open.is_hollow = open.is_hollow && !shares_;
+            return Agreed(NoteUnsent(open));
+          });
   if (!begun) return Break(begun.error());
   place_.TellOfOpening(
       Weight::kFailure,
@@ -51,17 +59,30 @@ Status File::Resume() {
   if (Status read = Refresh(); !read) return read;
   if (place_.view() != nullptr) records_ = place_.view()->dataset().rows();
   const Stub& stub = place_.stub();
-  for (std::size_t id = 0; id < std::min(stub.kept_variables, fixed_.size()) && !shares_; ++id) {
-    if (Status loaded = LoadFixed(id); !loaded) return loaded;
+  arrears_ = Decode<Arrears>(place_.unsent()).value_or(Arrears());
+  // Ranks of 0.6.0 did not note that they had kept the values of a file that is one step.
+  const bool may_be_hollow = !IsOneStep() || arrears_.is_hollow || !stub.stream.empty();
+  for (std::size_t id = 0; id < fixed_.size(); ++id) {
+    if (id >= stub.kept_variables) {
+      if (may_be_hollow && !stub.is_beside_file && !header_.variables[id].has_records)
+        hollow_.insert(id);
+    } else if (!shares_ && (!IsOneStep() || stub.stream.empty())) {
+      if (Status loaded = LoadFixed(id); !loaded) return loaded;
+    }
   }
   if (stub.stream.empty()) return {};
   if (Status bound = Bind(); !bound) return bound;
   const Note* const last = outlet_->notes().LastOf(stub.id);
   if (last == nullptr) return {};
-  next_ = last->record + 1;
+  sent_end_ = next_ = last->record + 1;
+  arrears_.DropBefore(next_);
+  arrears_.Pay(Arrears::kFixed, {fixed_.size()});
   first_step_ = last->step - last->record;
   if (!IsOneStep()) records_ = next_;
   if (IsOneStep() || outlet_->IsUnderWay()) frozen_ = last->variables;
+  // One process and ranks that share the file do not digest them alike.
+  if (frozen_ == fixed_.size()) frozen_values_ = last->fixed_values;
+  definitions_at_opening_ = definitions_;
   return {};
 }
 
@@ -78,11 +99,13 @@ Status File::Bind() {
   Result<Tile> tile = TileOf(header_, place_.rule(), place_.stub().path);
   if (!tile) return Fail(tile.error());
   tile_ = std::move(*tile);
-  if (shares_ && tile_.count > 1) {
+  if (shares_ && !shares_->keeps_all() && tile_.count > 1) {
     return Fail(Code::kInvalidArgument, "several ranks share it, so it cannot also be a tile");
   }
-  layout_ = shares_ ? Layout::Of(header_, tile_, shares_->team()) : Layout::Of(header_, tile_);
-  definitions_ = DigestOf(Encode(layout_->declaration));
+  layout_ = shares_ ? Layout::Of(header_, tile_, *shares_) : Layout::Of(header_, tile_);
+  Declaration declared = layout_->declaration;
+  declared.participants = tile_.count;  // However many ranks share it.
+  definitions_ = DigestOf(Encode(declared));
   if (outlet_ != nullptr) return {};
   return place_.OutletFor(tile_).map([&](Outlet* outlet) { outlet_ = outlet; });
 }
@@ -98,9 +121,18 @@ Status File::Refresh() {
   if (!header) return Break(header.error());
   if (FixedShapesOf(*header) != FixedShapesOf(header_)) {
     fixed_values_.reset();
+    frozen_values_.reset();
     must_reload_ = true;
   }
+  for (const auto& [index, record] : open_) {
+    if (header->variables.size() > record.size() && IsWhole(record)) once_whole_.insert(index);
+  }
+  measured_.clear();
   header_ = std::move(*header);
+  if (shares_ && shares_->team().size() == 1 &&
+      TileOf(header_, place_.rule(), place_.stub().path).value_or(Tile()).count > 1) {
+    shares_->KeepAllWhole();
+  }
   fixed_.resize(header_.variables.size());
   for (Record& record : std::views::values(open_)) record.resize(fixed_.size());
   layout_.reset();
@@ -110,7 +142,7 @@ Status File::Refresh() {
 
 // ---- Writing and reading
 
-Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from) {
+Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from, Timing timing) {
   if (!health_) return Fail(health_.error());
   if (shares_) {
     const Slab inner = slab.WithoutFirstAxis();
@@ -118,8 +150,8 @@ Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from
     for (std::size_t i = 0; i < slab.count[0]; ++i) {
       const std::uint64_t index = slab.start[0] + i * slab.Stride(0);
       const std::byte* const data = from.data + i * inner.elements() * SizeOf(from.dtype);
-      all_fit &= shares_->Write(index, id, header_.variables[id], inner, {data, from.dtype});
-      untold_end_ = std::max(untold_end_, index + 1);
+      all_fit &=
+          shares_->Write(index, id, header_.variables[id], inner, {data, from.dtype}, timing);
     }
     return all_fit;
   }
@@ -151,6 +183,7 @@ Result<bool> File::WriteFixed(std::size_t id, Slab slab, Memory<const std::byte>
                             Quoted(variable.name))}));
   }
   is_kept_ = false;
+  was_fixed_written_ = true;
   fixed_values_.reset();
   return fixed_[id].Write(variable, slab, from);
 }
@@ -158,13 +191,25 @@ Result<bool> File::WriteFixed(std::size_t id, Slab slab, Memory<const std::byte>
 Result<bool> File::WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
                                Memory<const std::byte> from) {
   const Variable& variable = header_.variables[id];
-  if (index < next_ && outlet_->IsUnderWay()) {
+  if (index < next_) {
     std::optional<Values> sent = Remembered(index, id);
-    if (sent && sent->Has(variable, slab, from)) return true;
-    return Fail(LateWrite(index, id));
+    const bool is_same = sent && sent->Has(variable, slab, from);
+    if (outlet_->IsUnderWay()) return is_same ? Result<bool>(true) : Fail(LateWrite(index, id));
+    if (is_same && IsSmall(variable))
+      return NoteEcho(index, id, slab, from).map([] { return true; });
   }
   return Begun(index).map(
       [&](Record* record) { return (*record)[id].Write(variable, slab, from); });
+}
+
+// A script may write its whole time axis with each record.
+Status File::NoteEcho(std::uint64_t index, std::size_t id, Slab slab,
+                      Memory<const std::byte> from) {
+  std::map<std::size_t, Values>& echo = echoes_[index];
+  std::ignore = echo[id].Write(header_.variables[id], slab, from);
+  const auto wholes = std::ranges::count_if(std::views::values(echo), &Values::whole);
+  if (std::cmp_less(wholes, header_.RecordVariables())) return {};
+  return Begun(index).map([](Record*) {});
 }
 
 Error File::LateWrite(std::uint64_t index, std::size_t id) {
@@ -176,20 +221,13 @@ Error File::LateWrite(std::uint64_t index, std::size_t id) {
 }
 
 Result<File::Record*> File::Begun(std::uint64_t index) {
+  measured_.erase(index);
   if (const auto found = open_.find(index); found != open_.end()) return &found->second;
   if (first_step_ && !IsOneStep() && records_ == 0) {
     return Fail(Refuse({Code::kConflict, "it has left as one step, so it cannot gain records"}));
   }
-  if (index > records_ && outlet_ != nullptr && !has_begun_ && !outlet_->IsUnderWay()) {
-    return Fail(Refuse({Code::kConflict,
-                        fmt::format("the program goes on at record {}, counting from 0, but Sluice "
-                                    "has only {} of them. Restart from an earlier checkpoint",
-                                    index, records_)}));
-  }
-  for (; next_ > index; --next_) {
-    const Note* const old = NoteOf(next_ - 1);
-    replaced_[next_ - 1] = old != nullptr ? old->written : Digest();
-  }
+  if (const Status joins = CheckNoGap(index); !joins) return Fail(joins.error());
+  next_ = std::min(next_, index);
   if (open_.size() >= 2 && (!shares_ || shares_->team().rank() == 0) &&
       !std::exchange(has_warned_, true)) {
     Say(fmt::format("{}: records stay in memory, since {}", Quoted(place_.stub().path),
@@ -198,17 +236,31 @@ Result<File::Record*> File::Begun(std::uint64_t index) {
   records_ = std::max(records_, index + 1);
   Record& record = open_[index] = std::exchange(spare_, {});
   record.resize(fixed_.size());
+  for (auto echo = echoes_.lower_bound(index); echo != echoes_.end(); echo = echoes_.erase(echo)) {
+    Record& again = open_[echo->first];
+    again.resize(fixed_.size());
+    for (auto& [id, values] : echo->second) again[id] = std::move(values);
+  }
   return &record;
 }
 
 Result<bool> File::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
-  if (place_.access() == Place::Access::kRead) return ReadSent(id, slab, to);
   const Variable& variable = header_.variables[id];
+  const auto is_owed = [&](std::uint64_t index) {
+    return std::ranges::any_of(arrears_.Of(index),
+                               [&](const Coverage* old) { return old->Has(id); });
+  };
+  const auto lost = [&] {
+    return Fail(Code::kIncomplete, "values of {} were written that no step holds",
+                Quoted(variable.name));
+  };
+  if (!variable.has_records && !fixed_[id].whole() && is_owed(Arrears::kFixed)) return lost();
+  if (place_.access() == Place::Access::kRead) return ReadSent(id, slab, to);
   const auto gone = [&] {
     return Fail(Code::kAlreadyFreed, "{} has gone to the stream {}, and must be read from there",
                 Quoted(variable.name), Quoted(place_.stub().stream));
   };
-  if (shares_ && (Shares::IsSpread(variable) || shares_->HasUntold(id))) {
+  if (IsSpread(variable) && variable.has_records) {
     return Fail(Code::kInvalidArgument, "{} cannot be read back, since several ranks write it",
                 Quoted(variable.name));
   }
@@ -220,13 +272,28 @@ Result<bool> File::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
   bool all_fit = true;
   for (std::size_t i = 0; i < slab.count[0]; ++i) {
     const std::uint64_t index = slab.start[0] + i * slab.Stride(0);
-    const bool was_sent = index < next_ || replaced_.contains(index);
     const auto open = open_.find(index);
-    std::optional<Values> other = was_sent ? Remembered(index, id) : Values();
-    const bool is_here = open != open_.end() && (!was_sent || open->second[id].whole());
-    if (!is_here && (!other || (open != open_.end() && open->second[id].touched()))) return gone();
+    Values* values = open != open_.end() ? &open->second[id] : nullptr;
+    std::optional<Values> other;
+    if (values == nullptr || !values->whole()) {
+      if (is_owed(index)) return lost();
+      const bool was_sent = index < next_ || NoteOf(index) != nullptr;
+      if (was_sent || values == nullptr) {
+        other = was_sent ? Remembered(index, id) : Values();
+        if (!other || (values != nullptr && values->touched())) return gone();
+        values = &*other;
+      }
+    }
+    for (const SharedWrite& own :
+         shares_ ? std::span(shares_->untold_writes()) : std::span<const SharedWrite>()) {
+      if (own.record != index || own.variable != id) continue;
+      Values newer;
+      newer.Load(variable, values->All(variable));
+      std::ignore = newer.Write(variable, own.slab(), {own.values.data(), variable.dtype});
+      values = &other.emplace(std::move(newer));
+    }
     std::byte* const data = to.data + i * inner.elements() * SizeOf(to.dtype);
-    all_fit &= (is_here ? open->second[id] : *other).Read(variable, inner, {data, to.dtype});
+    all_fit &= values->Read(variable, inner, {data, to.dtype});
   }
   return all_fit;
 }
@@ -240,7 +307,7 @@ std::optional<Values> File::Remembered(std::uint64_t index, std::size_t id) cons
   const Note* const note = NoteOf(index);
   const Variable& variable = header_.variables[id];
   if (note == nullptr) return std::nullopt;
-  if (id >= note->variables) return Values();
+  if (!CoverageIn(*note).own.Has(id)) return Values();
   std::uint64_t offset = 0;
   for (const Variable& earlier : header_.variables | std::views::take(id)) {
     if (IsSmall(earlier)) offset += earlier.bytes();
@@ -254,12 +321,27 @@ std::optional<Values> File::Remembered(std::uint64_t index, std::size_t id) cons
 
 // ---- When a record is complete
 
-bool File::IsWhole(const Record& record) const {
+// A program fills a variable before it writes the part that is not land.
+bool File::IsWhole(const Record& record, bool counts_fill) const {
+  if (shares_ && &record == &fixed_) return is_shared_whole_;
   for (std::size_t id = record.size(); id-- > 0;) {
-    if (header_.variables[id].has_records == (&record != &fixed_) && !record[id].whole())
+    const Values& values = record[id];
+    if (header_.variables[id].has_records == (&record != &fixed_) && !values.whole() &&
+        !(counts_fill && values.prefilled() && values.touched())) {
       return false;
+    }
   }
   return true;
+}
+
+// Whether the oldest record lacks only variables that were defined after it, and a later one has
+// those.
+bool File::IsPassedBy(const Record& record) const {
+  return once_whole_.contains(next_) && &record == &open_.begin()->second &&
+         std::ranges::all_of(record,
+                             [](const Values& each) { return each.whole() || !each.touched(); }) &&
+         std::ranges::any_of(open_ | std::views::values | std::views::reverse,
+                             [&](const Record& later) { return IsWhole(later); });
 }
 
 // Scripts define and write one variable after another, and may leave the coordinates for last.
@@ -277,7 +359,9 @@ bool File::IsComplete(const Record* record, Occasion occasion) const {
   if (rule == Completion::kCloseOnly) return false;
   if (rule == Completion::kNextBegins) return occasion == Occasion::kNextBegins;
   if (rule == Completion::kWholeOrSync && occasion == Occasion::kSync) return true;
-  return record != nullptr && IsWhole(*record) && (occasion != Occasion::kWrite || !MayGrow());
+  if (record == nullptr) return false;
+  if (occasion == Occasion::kWrite) return IsWhole(*record) && !MayGrow();
+  return IsWhole(*record, occasion == Occasion::kSync) || IsPassedBy(*record);
 }
 
 std::string File::LackOf(std::uint64_t index) const {
@@ -300,8 +384,12 @@ Status File::Advance(Occasion occasion) {
     if (!IsComplete(oldest != open_.end() ? &oldest->second : nullptr, occasion)) break;
     Record record = oldest != open_.end() ? std::move(oldest->second) : Record(fixed_.size());
     open_.erase(next_);
+    measured_.erase(next_);
+    once_whole_.erase(next_);
     is_in_doubt |= (may_be_failing_ && !IsWhole(record)) || (may_lack_variables_ && MayGrow());
-    if (const Status sent = Agreed(Send(record, is_in_doubt)); !sent) return Break(sent.error());
+    const bool is_last = occasion == Occasion::kClose && open_.empty();
+    if (const Status sent = Agreed(Send(record, is_in_doubt, is_last)); !sent)
+      return Break(sent.error());
     spare_ = std::exchange(flying_, std::move(record));
     for (Values& values : spare_) values.Clear();
   }
@@ -313,13 +401,19 @@ Status File::Advance(Occasion occasion) {
 Digest File::FixedValues() {
   if (fixed_values_) return *fixed_values_;
   if (IsOneStep()) return {};
-  std::vector digests{FixedShapesOf(header_), blocks_};
+  if (frozen_values_ && !was_fixed_written_) return *frozen_values_;
+  std::vector digests{FixedShapesOf(header_), blocks_.by_ranks};
   for (std::size_t id = 0; id < fixed_.size(); ++id) {
     const Variable& variable = header_.variables[id];
-    if (variable.has_records || (shares_ && Shares::IsSpread(variable))) continue;
+    if (variable.has_records || IsSpread(variable)) continue;
     digests.push_back(DigestOf(fixed_[id].All(variable)));
   }
-  return fixed_values_.emplace(DigestOf(std::as_bytes(std::span(digests))));
+  const Digest as_of_old = DigestOf(std::as_bytes(std::span(digests)));
+  digests[1] = blocks_.values;
+  const Digest values = DigestOf(std::as_bytes(std::span(digests)));
+  const bool is_old =
+      outlet_ != nullptr && !outlet_->HasFixed(values) && outlet_->HasFixed(as_of_old);
+  return fixed_values_.emplace(is_old ? as_of_old : values);
 }
 
 Note File::NoteFor(Record& record) {
@@ -331,12 +425,10 @@ Note File::NoteFor(Record& record) {
             .variables = record.size(),
             .definitions = definitions_,
             .fixed_values = FixedValues()};
-  std::vector<std::uint64_t> patterns;
   std::vector<Digest> digests;
   const bool may_be_repeated = IsOfMitgcm(header_) && !IsOneStep() && !shares_;
   for (std::size_t id = 0; id < record.size(); ++id) {
     const Variable& variable = header_.variables[id];
-    patterns.push_back(record[id].Pattern());
     if (may_be_repeated && variable.has_records) {
       digests.push_back(DigestOf(std::as_bytes(std::span(variable.name))));
       digests.push_back(DigestOf(record[id].All(variable)));
@@ -345,7 +437,6 @@ Note File::NoteFor(Record& record) {
       std::ranges::copy(record[id].All(variable), std::back_inserter(note.small_values));
     }
   }
-  if (!IsWhole(record)) note.written = DigestOf(std::as_bytes(std::span(patterns)));
   if (const auto id = TimeVariableOf(header_); id && record[*id].whole()) {
     note.time = TimeOf(header_.variables[*id], record[*id].All(header_.variables[*id]));
     if (may_be_repeated) note.values = DigestOf(std::as_bytes(std::span(digests)));
@@ -353,20 +444,24 @@ Note File::NoteFor(Record& record) {
   return note;
 }
 
-Status File::Send(Record& record, bool is_in_doubt) {
+Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
+  if (Status fresh = RefreshAttributes(); !fresh) return fresh;
   if (Status bound = Agreed(layout_ ? Status() : Bind()); !bound) return bound;
   if (Status loaded = ReloadFixed(); !loaded) return loaded;
-  for (std::size_t id = 0; shares_ && id < record.size(); ++id) {
-    if (!record[id].whole()) shares_->FillText(next_, id, header_.variables[id]);
+  const Coverage coverage = CoverageOf(next_, record);
+  if (Status covers = CheckNothingIsBlanked(record, coverage); !covers) return covers;
+  const Coverage usual = UsualCoverage(coverage);
+  is_in_doubt |= is_last && place_.rule().completion != Completion::kCloseOnly &&
+                 coverage.LackOf(usual) && place_.process().MayBeFailing(true);
+  for (const auto& [id, part] : coverage.parts) {
+    const Variable& variable = header_.variables[id];
+    if (variable.has_records && IsSpread(variable) &&
+        layout_->declaration.arrays[id].fill != variable.fill) {
+      shares_->FillHoles(next_, id, variable);
+    }
   }
   Note note = NoteFor(record);
-  const auto old = replaced_.extract(next_);
-  if (old && note.written != Digest() && note.written != old.mapped()) {
-    return Fail(Code::kConflict,
-                "only part of record {}, counting from 0, is written again. A step cannot be "
-                "changed, but only replaced as by a restart, which writes all of it",
-                next_);
-  }
+  note.coverage = Encode(NotedCoverage{coverage, usual_.emplace(usual.Common(coverage))});
   if (Status kept = Agreed(KeepFixed()); !kept) return kept;
   // A restart begins with its checkpoint's state, which the stream may have already.
   const Result<bool> is_repeat =
@@ -380,12 +475,19 @@ Status File::Send(Record& record, bool is_in_doubt) {
   if (!has_begun_ || !outlet_->is_open() || !outlet_->HasFixed(note.fixed_values)) {
     const std::optional<Step> step =
         first_step_ ? std::optional(*first_step_ + next_) : std::nullopt;
-    const Result<Step> begun =
-        outlet_->Begin({note, step, !has_begun_ && old, place_.ArchiveFor(tile_), team()});
+    const bool overwrites = !has_begun_ && next_ < sent_end_;
+    if (overwrites) arrears_ = ArrearsAfterRewind();
+    const Result<Step> begun = outlet_->Begin({note, step, overwrites, place_.ArchiveFor(tile_),
+                                               shares_ && shares_->keeps_all() ? nullptr : team()});
     if (!begun) return Fail(begun.error());
     first_step_ = *begun - next_;
     has_begun_ = true;
     given_ = 0;
+    echoes_.clear();
+    if (overwrites || !place_.unsent().empty()) {
+      arrears_.Add(IsOneStep() ? Arrears::kFixed : next_, coverage);  // Until its put is saved.
+      if (Status noted = NoteArrears(Occasion::kWrite); !noted) return noted;
+    }
     if (!open_.empty()) records_ = open_.rbegin()->first + 1;
     if (open_.empty() && !IsOneStep()) records_ = next_ + 1;
   }
@@ -397,7 +499,10 @@ Status File::Send(Record& record, bool is_in_doubt) {
     return added;
   }
   frozen_ = given_ = record.size();
-  ++next_;
+  if (is_in_doubt && (!IsOneStep() || !KeepsFixed()))
+    doubts_.Add(IsOneStep() ? Arrears::kFixed : next_, coverage);
+  arrears_.DropBefore(++next_);
+  arrears_.Pay(Arrears::kFixed, {fixed_.size()});
   return outlet_->Put(std::move(note), layout_->declaration, pieces, is_in_doubt).map([&] {
     if (shares_) shares_->Retire(next_ - 1);
   });
@@ -443,33 +548,43 @@ Status File::AddWithEdges(const Source& piece, const Variable& variable,
   return {};
 }
 
-// A restart finds them there. A file that is one step would be written out whole.
+// A file that is one step would be written out whole, so only ranks that share it begin to do so.
+bool File::KeepsFixed() const {
+  if (!IsOneStep()) return true;
+  return shares_ ? hollow_.empty() : place_.stub().kept_variables > 0;
+}
+
+// A restart finds them there.
 Status File::KeepFixed() {
-  const bool is_one_step = IsOneStep();
   if (std::exchange(is_kept_, true) || place_.access() == Place::Access::kRead) return {};
   const std::size_t unchanged = std::min(frozen_, place_.stub().kept_variables);
-  for (std::size_t id = unchanged; id < fixed_.size() && !is_one_step && !shares_; ++id) {
+  for (std::size_t id = unchanged; id < fixed_.size() && KeepsFixed() && !shares_; ++id) {
     const Variable& variable = header_.variables[id];
     if (variable.has_records || place_.stub().is_beside_file) continue;
-    if (Status stored = skeleton_.Store(id, variable, fixed_[id].All(variable)); !stored)
+    const Box all{Dims(variable.shape.size()), variable.shape};
+    if (Status stored = skeleton_.Store(id, variable, all, fixed_[id].All(variable)); !stored)
       return stored;
   }
   return skeleton_.Sync().and_then(
-      [&] { return place_.NoteKept(is_one_step ? 0 : fixed_.size()); });
+      [&] { return place_.NoteKept(KeepsFixed() ? fixed_.size() : 0); });
 }
 
 Status File::Save(Occasion occasion) {
   if (place_.access() == Place::Access::kRead) return {};
   if (Status sent = Exchange().and_then([&] { return Advance(occasion); }); !sent) return sent;
   Status saved;
-  const bool has_values = shares_ ? was_written_ && occasion == Occasion::kClose
-                                  : std::ranges::any_of(fixed_, &Values::touched);
-  if (IsOneStep() && !first_step_ && has_values && IsComplete(&fixed_, occasion)) {
-    saved = Agreed(Send(fixed_, may_lack_variables_ || (may_be_failing_ && !IsWhole(fixed_))));
+  const bool has_values = shares_ ? was_written_ : std::ranges::any_of(fixed_, &Values::touched);
+  if (IsOneStep() && !first_step_ && has_values) {
+    is_shared_whole_ = shares_ && CoverageOf(0, fixed_).parts.empty();
+    if (IsComplete(&fixed_, occasion)) {
+      const bool is_in_doubt = may_lack_variables_ || (may_be_failing_ && !IsWhole(fixed_));
+      saved = Agreed(Send(fixed_, is_in_doubt, false));
+    }
   }
   saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
               .and_then([&] { return Agreed(KeepFixed()); })
-              .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); });
+              .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); })
+              .and_then([&] { return NoteArrears(occasion); });
   return saved ? saved : Break(saved.error());
 }
 
@@ -502,6 +617,11 @@ void File::TellWhatIsUnsent() {
   if (last == nullptr && next_ > 0) return place_.Tell(kUnsent, Weight::kNone);  // A repeat.
   if (last == nullptr) {
     const bool expects_none = was_written_ && header_.RecordVariables() == 0;
+    if (!arrears_.debts.empty()) {
+      return place_.Tell(kUnsent, Weight::kFailure,
+                         "has no record, though an earlier launch had written to it. Restart from "
+                         "its beginning");
+    }
     return place_.Tell(kUnsent, expects_none ? Weight::kFailure : Weight::kWarning,
                        "had no record, so no step was put. The rest of it is in " + skeleton);
   }
@@ -509,6 +629,9 @@ void File::TellWhatIsUnsent() {
       last->fixed_values == FixedValues()) {
     return place_.Tell(kUnsent, Weight::kNone);
   }
+  // An opening that has made no difference leaves the word to the one that did.
+  if (layout_ && !has_begun_ && !was_fixed_written_ && definitions_ == definitions_at_opening_)
+    return;
   place_.Tell(
       kUnsent, Weight::kFailure,
       "changed its attributes or variables after its last record had left, so they are only "

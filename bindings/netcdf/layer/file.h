@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "layer/arrears.h"
 #include "layer/departed.h"
 #include "layer/layout.h"
 #include "layer/place.h"
@@ -15,7 +17,7 @@ namespace sluice::netcdf {
 class File {
  public:
   // With a team, Begin, Settle, Sync and Close are collective, and all ranks get the same answer.
-  // The caller then writes and reads the fixed variables in the skeleton itself.
+  // The caller then writes the fixed variables to the skeleton itself, and reads those that it has.
   File(Place place, Skeleton& skeleton, std::unique_ptr<Team> team);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
@@ -24,7 +26,9 @@ class File {
   [[nodiscard]] const Place& place() const { return place_; }
   // As of the last Refresh.
   [[nodiscard]] const Header& header() const { return header_; }
-  [[nodiscard]] std::uint64_t records() const { return std::max(records_, untold_end_); }
+  [[nodiscard]] std::uint64_t records() const {
+    return std::max(records_, shares_ ? shares_->untold_end() : 0);
+  }
   [[nodiscard]] const Team* team() const { return shares_ ? &shares_->team() : nullptr; }
 
   // Once, when the skeleton is open.
@@ -34,18 +38,27 @@ class File {
   [[nodiscard]] Status Refresh();
 
   // These give false if some number is out of the other type's range.
-  [[nodiscard]] Result<bool> Write(std::size_t id, Slab slab, Memory<const std::byte> from);
+  [[nodiscard]] Result<bool> Write(std::size_t id, Slab slab, Memory<const std::byte> from,
+                                   Timing timing = {});
   [[nodiscard]] Result<bool> Read(std::size_t id, Slab slab, Memory<std::byte> to);
 
-  // Only with a team. Settle tells the ranks of each other's writes, and sends what is complete.
-  void NoteFixedWrite();
+  // Only with a team. A write with a ticket takes effect at Complete.
+  [[nodiscard]] bool IsInSkeleton(std::size_t id) const;
+  void NoteFixedWrite(std::size_t id, Slab slab, Ticket ticket = 0);
+  void Complete(Timing timing) { shares_->Complete(timing); }
+  void Cancel(Ticket ticket) { shares_->Cancel(ticket); }
+  // These are collective. The first tells the ranks of each other's writes. The second sends what
+  // that has shown to be complete, and the third does both.
+  [[nodiscard]] Status Exchange();
+  [[nodiscard]] Status SendComplete();
   [[nodiscard]] Status Settle();
   // Also collective. It begins that record, of which that variable must not have been written.
   [[nodiscard]] Status Fill(std::uint64_t index, std::size_t id);
 
   // Every complete record is saved when these succeed.
   [[nodiscard]] Status Sync();
-  // If the program may be failing, what only the close completes waits until it has survived.
+  // What only the close completes waits until the program has survived, if that may be failing, or
+  // if the last record lacks what all earlier ones had.
   [[nodiscard]] Status Close(bool thread_may_be_failing);
   // For a file that is not closed. It does not use the skeleton.
   void Abandon();
@@ -58,7 +71,11 @@ class File {
   [[nodiscard]] Status Bind();
   [[nodiscard]] Status LoadFixed(std::size_t id);
   [[nodiscard]] Status Agreed(const Status& own) const;
-  [[nodiscard]] Status Exchange();
+  [[nodiscard]] bool IsSpread(const Variable& variable) const {
+    return shares_ && shares_->IsSpread(variable);
+  }
+  [[nodiscard]] Status FillSkeleton();
+  [[nodiscard]] Status RefreshAttributes();
   [[nodiscard]] Status ReloadFixed();
   [[nodiscard]] Error LateWrite(std::uint64_t index, std::size_t id);
   [[nodiscard]] Result<bool> WriteFixed(std::size_t id, Slab slab, Memory<const std::byte> from);
@@ -68,35 +85,50 @@ class File {
   [[nodiscard]] Result<bool> ReadDeparted(const Variable& variable, std::uint64_t first,
                                           std::size_t count, std::size_t every, Slab slab,
                                           Memory<std::byte> to);
+  [[nodiscard]] Status NoteEcho(std::uint64_t index, std::size_t id, Slab slab,
+                                Memory<const std::byte> from);
   [[nodiscard]] Result<Record*> Begun(std::uint64_t index);
   [[nodiscard]] std::optional<Values> Remembered(std::uint64_t index, std::size_t id) const;
   [[nodiscard]] const Note* NoteOf(std::uint64_t index) const;
 
-  [[nodiscard]] bool IsWhole(const Record& record) const;
+  [[nodiscard]] bool IsWhole(const Record& record, bool counts_fill = false) const;
+  [[nodiscard]] bool IsPassedBy(const Record& record) const;
   [[nodiscard]] bool IsOneStep() const { return !header_.record_dimension; }
   [[nodiscard]] bool MayGrow() const;
   [[nodiscard]] bool IsComplete(const Record* record, Occasion occasion) const;
   [[nodiscard]] std::string LackOf(std::uint64_t index) const;
   [[nodiscard]] Status Advance(Occasion occasion);
-  [[nodiscard]] Status Send(Record& record, bool is_in_doubt);
+  [[nodiscard]] Status Send(Record& record, bool is_in_doubt, bool is_last);
   [[nodiscard]] Status AddPieces(Record& record, Step step, std::vector<Source>& pieces);
   [[nodiscard]] Status AddWithEdges(const Source& piece, const Variable& variable,
                                     std::vector<Source>& pieces);
   [[nodiscard]] Note NoteFor(Record& record);
   [[nodiscard]] Digest FixedValues();
+  [[nodiscard]] bool KeepsFixed() const;
   [[nodiscard]] Status KeepFixed();
   [[nodiscard]] Status Save(Occasion occasion);
   void TellWhatIsUnsent();
+
+  // Those that are not const are collective.
+  [[nodiscard]] static NotedCoverage CoverageIn(const Note& note);
+  [[nodiscard]] Coverage CoverageOf(std::uint64_t index, Record& record);
+  [[nodiscard]] Coverage UsualCoverage(const Coverage& own) const;
+  [[nodiscard]] Status CheckNoGap(std::uint64_t index);
+  [[nodiscard]] Status CheckNothingIsBlanked(Record& record, Coverage coverage);
+  [[nodiscard]] Arrears ArrearsAfterRewind() const;
+  [[nodiscard]] Status NoteArrears(Occasion occasion);
+  [[nodiscard]] Status NoteUnsent(const Arrears& arrears);
+
   [[nodiscard]] Status Break(const Error& error);
   [[nodiscard]] Error Refuse(Error error);
 
   Place place_;
   Skeleton& skeleton_;
   std::optional<Shares> shares_;
-  std::uint64_t untold_end_ =
-      0;  // Of the records that this rank has written since the last Settle.
   bool must_reload_ = true;
-  Digest blocks_;
+  bool is_shared_whole_ = false;  // Of a file that is one step, as of the last sync.
+  Shares::Blocks blocks_;
+  std::set<std::size_t> hollow_;  // Fixed variables of which the skeleton has nothing.
 
   Header header_;
 
@@ -106,10 +138,13 @@ class File {
   Tile tile_;
   std::optional<Layout> layout_;
   Digest definitions_;
+  Digest definitions_at_opening_;
   Outlet* outlet_ = nullptr;
 
   Record fixed_;
   std::optional<Digest> fixed_values_;
+  std::optional<Digest> frozen_values_;  // As the last step has them, if this launch put that.
+  bool was_fixed_written_ = false;
   std::size_t frozen_ = 0;  // The fixed values of so many variables can no longer change,
   std::size_t given_ = 0;   // and the outlet's writer has those of so many.
   bool is_kept_ = true;
@@ -118,9 +153,16 @@ class File {
   std::uint64_t next_ = 0;          // The first record that is still to leave.
   std::optional<Step> first_step_;  // Once a record has left, in any launch.
   bool has_begun_ = false;
-  // From `next_` on, what an earlier launch wrote of the records that this one writes again.
-  std::map<std::uint64_t, Digest> replaced_;
+  std::uint64_t sent_end_ = 0;  // At the opening. It is past `next_` once the program goes back.
   std::map<std::uint64_t, Record> open_;
+  // Small values that were written again unchanged, to records that have left. They count only if
+  // the program goes on to replace those records.
+  std::map<std::uint64_t, std::map<std::size_t, Values>> echoes_;
+  std::set<std::uint64_t> once_whole_;  // Open records that were, before a variable was defined.
+  std::map<std::uint64_t, Coverage> measured_;  // Open records, if unchanged since the last sync.
+  std::optional<Coverage> usual_;               // What all records that have left have in common.
+  Arrears arrears_;                             // Of earlier openings, and of a rewind.
+  Arrears doubts_;                              // Records that no reader has been given yet.
   Record flying_;
   Record spare_;
   bool has_warned_ = false;

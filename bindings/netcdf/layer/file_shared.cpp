@@ -4,15 +4,58 @@
 
 namespace sluice::netcdf {
 
-void File::NoteFixedWrite() {
-  if (shares_) shares_->NoteFixedWrite();
+bool File::IsInSkeleton(std::size_t id) const {
+  return shares_ && id < header_.variables.size() && !header_.variables[id].has_records &&
+         !hollow_.contains(id);
+}
+
+// Only a file that is one step waits for such a variable to be whole.
+void File::NoteFixedWrite(std::size_t id, Slab slab, Ticket ticket) {
+  std::vector<Run> runs;
+  if (IsOneStep()) {
+    ForEachRun(header_.variables[id].shape, slab,
+               [&](std::size_t at, std::size_t, std::size_t run) {
+                 runs.push_back({at, run});
+               });
+  }
+  shares_->NoteFixedWrite(id, std::move(runs), ticket);
+}
+
+// One process has made the skeleton, and has spared it the values that the ranks will read back.
+Status File::FillSkeleton() {
+  if (!shares_ || place_.access() == Place::Access::kRead || (IsOneStep() && first_step_))
+    return {};
+  const std::set<std::size_t> hollow = std::exchange(hollow_, {});
+  for (const std::size_t id : hollow) {
+    if (Status filled = shares_->StoreFill(id, header_.variables[id], skeleton_); !filled)
+      return filled;
+  }
+  return hollow.empty() ? Status() : Agreed(skeleton_.Sync());
+}
+
+// PnetCDF copies an attribute without a word to the file that gets it.
+Status File::RefreshAttributes() {
+  if (!shares_ || !skeleton_.MayChangeUnseen()) return {};
+  Result<Header> now = skeleton_.Describe();
+  if (Status read = Agreed(now.map([](const Header&) {})); !read) return read;
+  const auto take = [&](std::vector<Attribute>& own, std::vector<Attribute>& newer) {
+    if (own == newer) return;
+    own = std::move(newer);
+    layout_.reset();
+    is_kept_ = false;
+  };
+  take(header_.attributes, now->attributes);
+  for (std::size_t id = 0; id < header_.variables.size(); ++id)
+    take(header_.variables[id].attributes, now->variables[id].attributes);
+  return {};
 }
 
 Status File::Agreed(const Status& own) const { return shares_ ? shares_->team().Agree(own) : own; }
 
+Status File::SendComplete() { return Advance(Occasion::kWrite); }
+
 Status File::Settle() {
-  if (place_.access() == Place::Access::kRead) return {};
-  return Exchange().and_then([&] { return Advance(Occasion::kWrite); });
+  return Exchange().and_then([&] { return SendComplete(); });
 }
 
 Status File::Fill(std::uint64_t index, std::size_t id) {
@@ -21,7 +64,8 @@ Status File::Fill(std::uint64_t index, std::size_t id) {
   if (!open_.empty() && index > open_.rbegin()->first) {
     if (Status sent = Advance(Occasion::kNextBegins); !sent) return sent;
   }
-  return Begun(index).and_then([&](const Record* record) -> Status {
+  return Begun(index).and_then([&](Record* record) -> Status {
+    (*record)[id].NotePrefilled();
     if (!(*record)[id].touched()) return {};
     return Fail(Refuse({Code::kConflict, fmt::format("{} is filled after it was written",
                                                      Quoted(header_.variables[id].name))}));
@@ -30,15 +74,17 @@ Status File::Fill(std::uint64_t index, std::size_t id) {
 
 Status File::Exchange() {
   if (Status fresh = Refresh(); !fresh || !shares_) return fresh;
+  if (place_.access() == Place::Access::kRead) return {};
   const Result<Shares::News> news = shares_->Exchange(header_);
   if (!news) return Break(news.error());
-  untold_end_ = 0;
   was_written_ = was_written_ || news->has_fixed || !news->writes.empty();
   if (news->has_fixed) {
     if (IsOneStep() && first_step_) {
-      return Break({Code::kConflict, "it is written to after it has left as one step"});
+      return Break({Code::kConflict,
+                    "it is written to after it has left as one step. Give the rule complete = "
+                    "close, so that no sync sends it"});
     }
-    must_reload_ = true;
+    must_reload_ = was_fixed_written_ = true;
     is_kept_ = false;
   }
   for (const SharedWrite& write : news->writes) {
@@ -47,8 +93,8 @@ Status File::Exchange() {
     }
     const Variable& variable = header_.variables[write.variable];
     Status noted;
-    if (!Shares::IsSpread(variable)) {
-      noted = WriteRecord(write.record, write.variable, {write.start, write.count, write.stride},
+    if (!IsSpread(variable)) {
+      noted = WriteRecord(write.record, write.variable, write.slab(),
                           {write.values.data(), variable.dtype})
                   .map([](bool) {});
     } else if (write.record < next_ && outlet_->IsUnderWay()) {
@@ -70,10 +116,10 @@ Status File::ReloadFixed() {
   Status loaded = skeleton_.Sync();
   if (loaded = Agreed(flushed ? loaded : flushed); !loaded) return loaded;
   for (std::size_t id = 0; id < fixed_.size(); ++id) {
-    if (Shares::IsSpread(header_.variables[id])) continue;
+    if (IsSpread(header_.variables[id])) continue;
     if (Status read = LoadFixed(id); !read) loaded = read;
   }
-  const Result<Digest> blocks =
+  const Result<Shares::Blocks> blocks =
       Agreed(loaded).and_then([&] { return shares_->LoadBlocks(header_, skeleton_); });
   if (!blocks) return Fail(blocks.error());
   blocks_ = *blocks;

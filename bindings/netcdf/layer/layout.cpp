@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "layer/shares.h"
-
 namespace sluice::netcdf {
 namespace {
 
@@ -90,17 +88,16 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
   return layout;
 }
 
-Layout Layout::Of(const Header& header, const Tile& tile, const Team& team) {
+Layout Layout::Of(const Header& header, const Tile& tile, const Shares& shares) {
   Layout layout = Of(header, tile);
-  layout.declaration.participants = team.size();
+  if (shares.keeps_all()) return layout;
+  layout.declaration.participants = shares.team().size();
   for (std::size_t id = 0; id < header.variables.size(); ++id) {
     const Variable& variable = header.variables[id];
-    if (Shares::IsSpread(variable) || team.rank() > 0) layout.parts[id].reset();
-    // No rank knows where the holes are. Text is filled as in Shares::FillText.
-    if (Shares::IsSpread(variable) && variable.has_records) {
-      layout.declaration.arrays[id].fill =
-          variable.dtype == DType::kText ? Bytes(1) : variable.fill;
-    }
+    if (shares.IsSpread(variable) || shares.team().rank() > 0) layout.parts[id].reset();
+    // No rank knows where the holes are, and long text has many. NUL marks nothing as missing.
+    if (shares.IsSpread(variable) && variable.has_records && variable.dtype == DType::kText)
+      layout.declaration.arrays[id].fill = Bytes(1);
   }
   return layout;
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "dataset/roles.h"
-#include "layer/team.h"
+#include "layer/shares.h"
 #include "layer/tiles.h"
 
 namespace sluice::netcdf {
@@ -23,7 +23,7 @@ struct Layout {
   static Layout Of(const Header& header, const Tile& tile);
 
   // For a file that several ranks share. Rank 0 gives the variables that all of them have.
-  static Layout Of(const Header& header, const Tile& tile, const Team& team);
+  static Layout Of(const Header& header, const Tile& tile, const Shares& shares);
 
   Declaration declaration;
   std::vector<std::optional<Part>>

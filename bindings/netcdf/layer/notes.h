@@ -32,6 +32,7 @@ struct Note {
   Digest values{};       // Only of a model that begins a leg with the last one's last record.
   Digest written{};      // Which elements were. Zero: all.
   Bytes small_values{};  // For a program that reads its times back.
+  Bytes coverage{};      // As NotedCoverage.
 };
 
 class Notes {

@@ -22,6 +22,7 @@ struct Stub {
   std::uint32_t tiles = 1;
   std::string archive{};               // Of the last launch that had one.
   std::string own_folder{kOwnFolder};  // The name of its account's, beside `path`.
+  Bytes unsent{};                      // As Arrears.
 };
 
 // With its folder's links resolved. Empty for a URL.
@@ -56,6 +57,11 @@ class Place {
   [[nodiscard]] Status Prepare(const Team* team);
   // Once the skeleton of a new file is there.
   [[nodiscard]] Status ReplaceOldFile();
+  [[nodiscard]] const Bytes& unsent() const { return stub_.unsent; }
+  [[nodiscard]] Status NoteUnsent(Bytes unsent) {
+    stub_.unsent = std::move(unsent);
+    return WriteStub();
+  }
   [[nodiscard]] Status NoteKept(std::uint64_t variables);
   [[nodiscard]] Result<Outlet*> OutletFor(const Tile& tile);
 

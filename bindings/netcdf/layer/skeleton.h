@@ -5,14 +5,17 @@
 
 namespace sluice::netcdf {
 
-// If several ranks share it, they all call Load and Sync, and none calls Store.
+// If several ranks share it, they all call Load, Store and Sync.
 class Skeleton {
  public:
   [[nodiscard]] virtual Result<Header> Describe() = 0;
   [[nodiscard]] virtual Status Load(std::size_t id, const Variable& variable, const Box& box,
                                     ByteSpan to) = 0;
-  [[nodiscard]] virtual Status Store(std::size_t id, const Variable& variable, ByteView all) = 0;
+  [[nodiscard]] virtual Status Store(std::size_t id, const Variable& variable, const Box& box,
+                                     ByteView from) = 0;
   [[nodiscard]] virtual Status Sync() = 0;
+  // Whether a program can change an attribute without a call that the layer sees.
+  [[nodiscard]] virtual bool MayChangeUnseen() const { return false; }
 
  protected:
   ~Skeleton() = default;

@@ -27,6 +27,10 @@ struct Slab {
   }
 };
 
+[[nodiscard]] inline std::uint64_t ElementsOf(const Box& box) {
+  return std::accumulate(box.count.begin(), box.count.end(), std::uint64_t{1}, std::multiplies());
+}
+
 // In bytes, of packed elements.
 [[nodiscard]] inline std::vector<std::int64_t> StridesOf(std::span<const std::uint64_t> shape,
                                                          DType dtype) {

@@ -63,7 +63,9 @@ bool PythonMayBeFailing() {
 bool HasExceptionUnderWay() {
   int (*uncaught)() = nullptr;
   Symbols(RTLD_DEFAULT)(uncaught, "_ZSt19uncaught_exceptionsv");
-  return uncaught != nullptr && uncaught() > 0;
+  const void* (*caught)() = nullptr;
+  Symbols(RTLD_DEFAULT)(caught, "__cxa_current_exception_type");
+  return (uncaught != nullptr && uncaught() > 0) || (caught != nullptr && caught() != nullptr);
 }
 
 struct Callers {

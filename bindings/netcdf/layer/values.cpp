@@ -1,5 +1,6 @@
 #include "layer/values.h"
 
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -63,6 +64,30 @@ bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t cou
   });
 }
 
+void FillWith(ByteView element, ByteSpan all) {
+  for (std::size_t at = 0; at < all.size(); at += element.size())
+    std::ranges::copy(element, &all[at]);
+}
+
+const Portion& Values::Written() {
+  if (portion_) return *portion_;
+  Portion& portion = portion_.emplace();
+  std::vector<std::uint64_t> blocks;
+  boost::to_block_range(written_, std::back_inserter(blocks));
+  blocks.push_back(0);  // So that the last run ends.
+  std::uint64_t first = 0;
+  for (std::uint64_t place = 0, before = 0; place < blocks.size();
+       before = blocks[place++] >> 63U) {
+    const std::uint64_t block = blocks[place];
+    for (std::uint64_t edges = block ^ (block << 1U | before); edges != 0; edges &= edges - 1) {
+      const auto bit = static_cast<unsigned>(std::countr_zero(edges));
+      if ((block >> bit & 1U) == 0) portion.Add({first, 64 * place + bit - first});
+      first = 64 * place + bit;
+    }
+  }
+  return portion;
+}
+
 std::uint64_t Values::Pattern() const {
   if (whole_ || !touched_) return whole_ ? 1 : 0;
   if (!memory_) return HashOf(writes_);
@@ -73,6 +98,7 @@ std::uint64_t Values::Pattern() const {
 
 bool Values::Write(const Variable& variable, Slab slab, Memory<const std::byte> from) {
   Allocate(variable);
+  portion_.reset();
   touched_ = true;
   whole_ = whole_ || slab.elements() == variable.elements();
   if (!whole_) written_.resize(variable.elements());
@@ -133,7 +159,8 @@ void Values::Mark(std::uint64_t elements, bool is_whole) {
 void Values::Clear() {
   written_.clear();
   writes_ = 0;
-  touched_ = whole_ = filled_ = false;
+  portion_.reset();
+  prefilled_ = touched_ = whole_ = filled_ = false;
 }
 
 void Values::Allocate(const Variable& variable) {

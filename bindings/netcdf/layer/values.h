@@ -6,6 +6,7 @@
 
 #include <boost/dynamic_bitset.hpp>
 
+#include "layer/coverage.h"
 #include "layer/header.h"
 #include "layer/slab.h"
 
@@ -22,12 +23,19 @@ struct Memory {
 [[nodiscard]] bool Convert(Memory<const std::byte> from, Memory<std::byte> to, std::size_t count,
                            ByteView misfit = {});
 
+// Repeats one element.
+void FillWith(ByteView element, ByteSpan all);
+
 // Every call takes the same variable. Its slabs must lie within that.
 class Values {
  public:
   [[nodiscard]] bool touched() const { return touched_; }
   [[nodiscard]] bool whole() const { return whole_; }
-  // Tells apart which elements have been written.
+  // Whether the program has asked for the fill value in all of it, as before it writes a part.
+  [[nodiscard]] bool prefilled() const { return prefilled_; }
+  void NotePrefilled() { prefilled_ = true; }
+  // These two tell which elements have been written. The second is as 0.6.0 noted it.
+  [[nodiscard]] const Portion& Written();
   [[nodiscard]] std::uint64_t Pattern() const;
 
   // These give false if some number is out of the other type's range.
@@ -51,6 +59,8 @@ class Values {
   std::unique_ptr<std::byte[]> memory_;  // NOLINT(*-avoid-c-arrays): it is not initialised.
   boost::dynamic_bitset<> written_;      // Only while it is written in part.
   std::uint64_t writes_ = 0;             // Elements, counting repeats.
+  std::optional<Portion> portion_;       // Once it has been asked for.
+  bool prefilled_ = false;
   bool touched_ = false;
   bool whole_ = false;
   bool filled_ = false;

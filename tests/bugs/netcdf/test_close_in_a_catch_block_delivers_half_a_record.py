@@ -1,18 +1,8 @@
-"""A C++ model closes its file in `catch (...)`, and throws on.
-
-That is a close "during an exception", as one in Python's `except` is, and the program is then
-aborted. The unfinished record should not be delivered. It is, with fill values, and nothing is
-said. A destructor that closes while the same exception passes is recognised.
-
-Cause: `HasExceptionUnderWay` (bindings/netcdf/layer/unwinding.cpp) asks only
-`std::uncaught_exceptions`, which is 0 inside a handler.
-
-Rule: ask `__cxa_current_exception_type` as well.
-"""
+"""A C++ model that closes its file in `catch (...)`, and throws on, delivers no half record."""
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.netcdf_models import UNREAD, firsts, in_stream
 
 SOURCE = """
@@ -44,7 +34,6 @@ int main() {
 """
 
 
-@open_bug("close_in_a_catch_block_delivers_half_a_record")
 def test_close_in_a_catch_block_delivers_half_a_record(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     Path("model.cpp").write_text(SOURCE)

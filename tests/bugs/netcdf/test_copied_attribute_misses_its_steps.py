@@ -1,17 +1,6 @@
-"""Each record is a step with the global attributes.
+"""A step has the attributes that ncmpi_copy_att gave its file before the record."""
 
-Before each record a model copies an attribute from a real file with ncmpi_copy_att, in data mode,
-which PnetCDF allows if it does not grow. The steps should have 0, 1 and 2, as they do with
-ncmpi_put_att. They have 0, 0 and 0, and the launch fails, since the file "changed its attributes or
-variables after its last record had left", which it did not.
-
-Cause: PnetCDF gives that call to the driver of the file that it copies from, so nothing calls
-File::NoteDefinition before `Close` (format/pnetcdf.cpp).
-
-Rule: before a record leaves, learn whether the header has changed by any way.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly
 
 BODY = r"""
@@ -33,7 +22,6 @@ BODY = r"""
 """
 
 
-@open_bug("copied_attribute_misses_its_steps")
 def test_copied_attribute_misses_its_steps(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

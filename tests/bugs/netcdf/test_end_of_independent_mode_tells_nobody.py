@@ -1,19 +1,6 @@
-"""The manual says: "the ranks find out at collective calls", and a small variable can be read back.
+"""After ncmpi_end_indep_data, every rank counts the records that any has added."""
 
-Rank 0 appends the time in independent mode, and all call ncmpi_end_indep_data, which is collective
-and by the manual of PnetCDF makes all ranks agree on the number of records. So does
-ncmpi_sync_numrecs. With the real library every rank then counts the new record and reads its time.
-Under Sluice rank 1 counts one record too few. If the record had been begun before, it reads 9.97e36
-with NC_NOERR, and rank 0 gets NC_EIO for a variable of 8 bytes. Here the fields carry what each
-rank was told, so the steps are wrong, and the launch exits with 0.
-
-Cause: TakeOver (format/pnetcdf.cpp) settles only at a collective put or wait, a sync and the close.
-It only watches `end_indep_data`, `redef` and `enddef`, and leaves `sync_numrecs` to the skeleton.
-
-Rule: settle at every collective call at which the real library makes ranks agree.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -34,7 +21,6 @@ BODY = r"""
 """
 
 
-@open_bug("end_of_independent_mode_tells_nobody")
 def test_end_of_independent_mode_tells_nobody(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

@@ -1,19 +1,6 @@
-"""A script writes an earlier record again, and then goes on at the old end of its file.
+"""Records that a restart has discarded never come back as fill values."""
 
-It opens the file for each record. Its second launch writes record 0 again, as a model does with its
-initial state, and then appends record 4. The first write rewinds the stream, as the manual says.
-The second should then be refused, since Sluice has only one record; it is if the file stays open.
-Instead records 1 to 3, which were saved and which the real file keeps, are delivered anew as steps
-of fill values, and `sluice run` exits with 0.
-
-Cause: `File::Begun` (bindings/netcdf/layer/file.cpp) does not check for a gap once the outlet is
-under way, and `replaced_` is forgotten at the close.
-
-Rule: remember in the notes how long the file was before a rewind, and never fill a record that has
-had values.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import firsts, in_stream, launch
 
 AGAIN = """
@@ -23,7 +10,6 @@ for record in {}:
 """
 
 
-@open_bug("gap_behind_own_rewind_is_filled")
 def test_gap_behind_own_rewind_is_filled(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     launch("leg([1, 2, 3, 4])").must()

@@ -1,19 +1,6 @@
-"""With parallel netCDF-4, an independent write needs no other rank.
+"""With parallel netCDF-4, an independent write needs no other rank."""
 
-The record variables are collective, as they must be. After nc_enddef rank 0 alone writes a
-coordinate, and the ranks then meet in a call of their own, here a barrier. That ends at once with
-the real library. Under Sluice it hangs for ever, with netCDF 4.9.0 and with 4.10.0.
-
-Cause: the first put or get after a definition calls File::Refresh (`IsInSkeleton` and `Transfer` in
-format/format.cpp), and RealFile::Describe (format/real_file.cpp) asks `inq_dim` for the length of
-the unlimited dimension. netCDF answers that with an MPI_Allreduce for each collective variable
-(`find_var_dim_max_length`), which only rank 0 has entered. Describe does not even use that length.
-
-Rule: an independent call makes no call of the real library that may be collective. Describe the
-file in the collective call that ends the definitions, and never ask for that length.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import NETCDF4, build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -32,7 +19,6 @@ BODY = r"""
 """
 
 
-@open_bug("lone_write_hangs_parallel_netcdf4")
 def test_lone_write_hangs_parallel_netcdf4(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = "timeout -k 5 40 " + on(2, build(BODY, trigger, frame=NETCDF4))

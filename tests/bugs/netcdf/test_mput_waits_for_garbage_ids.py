@@ -1,17 +1,6 @@
-"""The only calls of PnetCDF that are refused are `vard` and ncmpi_cancel.
+"""The `mput` calls write record variables as the real library does."""
 
-ncmpi_mput_vara_float_all of two record variables gives NC_EINVAL_REQUEST, "Invalid nonblocking
-request ID", and the model aborts. The real library writes them. All `mput` and `mget` calls take
-that path.
-
-Cause: `Serve` (format/pnetcdf.cpp) never stores a request id, and relies on the dispatcher having
-set NC_REQ_NULL. That of the `mput` and `mget` calls hands the driver memory fresh from malloc, and
-then waits for whatever is in it.
-
-Rule: a driver entry sets every result that the real entry sets.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -32,7 +21,6 @@ BODY = r"""
 """
 
 
-@open_bug("mput_waits_for_garbage_ids")
 def test_mput_waits_for_garbage_ids(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

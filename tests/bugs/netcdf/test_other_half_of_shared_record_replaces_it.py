@@ -1,21 +1,8 @@
-"""Only writing an earlier record again, "all of it", rewinds the stream.
-
-One launch writes the western half of three records of a shared file, and closes it. A second opens
-the file, and writes the eastern half. The real file then has both. A file of one process is refused
-here: "only part of record 0 is written again". So is a shared one if the two parts differ in size.
-But with parts of one size the stream is rewound, the saved western half is replaced by fill values
-in every step, and both launches exit with 0.
-
-Cause: Values::Pattern (layer/values.cpp) knows only how many elements of a spread variable were
-written, not which, and File::Send takes an equal pattern for a restart.
-
-Rule: discard a saved record only on proof that the new one covers it. Sum a hash of each written
-index over the ranks, which does not depend on who wrote it.
-"""
+"""A launch that writes other elements of saved records discards nothing."""
 
 import numpy as np
 
-from lab import Cluster, Lab, expect, open_bug
+from lab import Cluster, Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records
 
 BODY = r"""
@@ -34,7 +21,6 @@ def west(cluster: Cluster, stream: str) -> list[float]:
         return [float(np.asarray(observer.open(n)["u"][...])[0]) for n in observer.steps()]
 
 
-@open_bug("other_half_of_shared_record_replaces_it")
 def test_other_half_of_shared_record_replaces_it(lab: Lab, trigger: bool) -> None:
     cluster, stream = lab.up("--nodes", 3), str(lab.folder / "his.nc")
     model = build(BODY, trigger)

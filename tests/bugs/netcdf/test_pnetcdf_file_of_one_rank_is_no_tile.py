@@ -1,20 +1,11 @@
-"""Files join into a grid by the rules `tile`, `tiles` and `split`, also with PnetCDF.
-
-Each rank writes a tile of its own, on MPI_COMM_SELF. Each close gives NC_EIO: "several ranks share
-it, so it cannot also be a tile", though one rank has it. Through nc_create the same tiles join.
-
-Cause: Divert (format/entry.cpp) makes a team of any communicator, and File::Bind (layer/file.cpp)
-refuses a tile whenever there is a team.
-
-Rule: a communicator of one rank is not sharing, and none of the limits of shared files applies.
-"""
+"""Files that each rank writes through PnetCDF, on MPI_COMM_SELF, join into a grid."""
 
 import sys
 from pathlib import Path
 
 import numpy as np
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.parallel_models import OPEN_MPI, build, on
 
 BODY = r"""
@@ -44,7 +35,6 @@ with netCDF4.Dataset(f"his.{rank}.nc", "w", format="NETCDF3_CLASSIC") as file:
 RULES = "[his.*.nc]\nstream = grid\ntile = number\ntiles = 2\nsplit x = first 8\n"
 
 
-@open_bug("pnetcdf_file_of_one_rank_is_no_tile")
 def test_pnetcdf_file_of_one_rank_is_no_tile(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     Path("rules").write_text(RULES)

@@ -1,18 +1,6 @@
-"""A posted put must not add a record before its wait.
+"""A posted put adds no record before its wait, so the steps are the real file's records."""
 
-A routine that asks for the number of records, and posts its field there with ncmpi_iput_vara, is
-called for three variables, and one ncmpi_wait_all follows. PnetCDF raises the number of records
-only in the wait, so the real file has 3 whole records. Under Sluice each post raises it at once, so
-the stream has 9 steps, each with one variable and fill values for the others, and the launch exits
-with 0. Ranks that posted nothing also see another number than those that did.
-
-Cause: File::Write (layer/file.cpp) raises `untold_end_`, which `driver.inq_dim` in
-format/pnetcdf.cpp gives, and `Serve` calls it when a request is posted.
-
-Rule: what a request changes shows to the program only when PnetCDF would complete it, at its wait.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -31,7 +19,6 @@ BODY = r"""
 """
 
 
-@open_bug("posted_put_adds_record_early")
 def test_posted_put_adds_record_early(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

@@ -1,18 +1,6 @@
-"""Ncmpi_inq_nreqs counts the requests that have been posted and not waited for.
+"""ncmpi_inq_nreqs counts the requests that have been posted and not waited for."""
 
-Every rank posts its fields, rank 0 also posts a coordinate, and each then calls ncmpi_wait_all if
-it has requests pending. The real library says 4 and 3. Under Sluice it says 1 and 0, so only rank 0
-enters the collective wait, and the job hangs for ever. For the same reason the test
-nonblocking/i_varn_int64 of PnetCDF fails: "expect 4 pending requests but got 0".
-
-Cause: `Serve` (format/pnetcdf.cpp) serves a request for a record when it is posted, and `inq_misc`
-is left to the real driver, which has never heard of it. Nor does it count in
-ncmpi_inq_buffer_usage.
-
-Rule: a request stays pending, to every call that can tell, until its wait.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -32,7 +20,6 @@ BODY = r"""
 """
 
 
-@open_bug("posted_records_are_not_pending")
 def test_posted_records_are_not_pending(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = "timeout -k 5 40 " + on(2, build(BODY, trigger))

@@ -1,26 +1,11 @@
-"""The manual says: "A stub reads as its original file".
-
-One process writes a file with no unlimited dimension, such as a grid or a first state, with 7 in
-every element. Two ranks then open it with ncmpi_open and NC_NOWRITE. They read 0, with NC_NOERR,
-and the launch exits with 0. `ncdump` of the same stub gives 7. With nc_open_par they would read the
-skeleton too.
-
-The other test has the same cause. One process only defines such a file, and the ranks then open it
-and write a part. The real file has fill values in the rest. The step has zeros, which are data.
-
-Cause: with a team, `Serve` (format/pnetcdf.cpp), `IsInSkeleton` (format/format.cpp) and
-File::ReloadFixed take every variable without records from the skeleton. But File::KeepFixed stores
-nothing there for a file of one process that is one step, and RealFile::EndDefinitions has spared it
-the fill values.
-
-Rule: the stub says which variables the skeleton holds (`kept_variables`); every reader must heed
-it.
+"""Ranks that open the stub of a file that is one step, and that one process made, get its values
+or its fill value.
 """
 
 import sys
 from pathlib import Path
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, steps
 
 ALONE = """
@@ -63,7 +48,6 @@ def alone(*words: str) -> str:
     return " ".join([sys.executable, str(Path("alone.py").resolve()), *words])
 
 
-@open_bug("ranks_read_zeros_from_single_step_stub")
 def test_ranks_read_zeros_from_single_step_stub(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3)
     script = f"{alone('values', '' if trigger else 'records')}; {on(2, build(READ, trigger))}"
@@ -72,7 +56,6 @@ def test_ranks_read_zeros_from_single_step_stub(lab: Lab, trigger: bool) -> None
     expect(launched.code == 0 and launched.text.split() == ["7", "7"], launched)
 
 
-@open_bug("ranks_read_zeros_from_single_step_stub")
 def test_holes_in_a_file_that_one_process_defined(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = f"{alone()}; {on(2, build(WRITE_PART, trigger))}"

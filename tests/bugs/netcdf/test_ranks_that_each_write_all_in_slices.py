@@ -1,18 +1,6 @@
-"""The manual says: "two ranks may write the same element of it only if each writes it whole".
+"""Ranks may each write all of a variable with the same values, in any number of calls."""
 
-Both ranks write all of each field, with the same values, in two calls of a half each, as PIO does
-for a level at a time over parallel netCDF-4. After the first halves the counts add up to the size
-of the field, so record 1 leaves half written, the third call gets NC_EIO ("was complete and has
-left"), and the launch fails. With three ranks the first half is refused as an overlap.
-
-Cause: Shares::Tally (layer/shares.cpp) takes a sum of counts that reaches the size of the variable
-for a whole variable, and KeepOneCopy judges overlaps before the ranks have finished.
-
-Rule: a variable is whole when the union of the writes covers it; judge overlaps only then, or when
-the record has to leave. Or have the page say "whole, in one call".
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -30,7 +18,6 @@ BODY = r"""
 """
 
 
-@open_bug("ranks_that_each_write_all_in_slices")
 def test_ranks_that_each_write_all_in_slices(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

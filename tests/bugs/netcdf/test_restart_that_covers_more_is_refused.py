@@ -1,17 +1,6 @@
-"""A restart writes more of a record than the failed model did, but never all variables.
+"""A restart replaces a record if it writes at least what that had."""
 
-The model never writes `v`, and so has the rule `complete = sync`. It fails after the time of record
-1, and closes its file, which delivers that record. The restart writes record 1 as it writes any
-other, with the time and `u`. That should rewind the stream. It is refused, as "only part of record
-1 is written again", on every try, and no `sluice rewind` is advised.
-
-Cause: `File::Send` (bindings/netcdf/layer/file.cpp) compares digests of what was written for
-equality, so it cannot see that the new record covers the old one.
-
-Rule: note which variables were written, and accept a record that has at least those.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import firsts, in_stream, launch
 
 FAILS = (
@@ -19,7 +8,6 @@ FAILS = (
 )
 
 
-@open_bug("restart_that_covers_more_is_refused")
 def test_restart_that_covers_more_is_refused(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     rules = "complete = sync"

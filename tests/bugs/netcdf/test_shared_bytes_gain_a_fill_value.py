@@ -1,19 +1,8 @@
-"""NetCDF's default fill value is missing "except in bytes and text".
-
-Ranks share a file with a record variable of unsigned bytes, of over 1 KiB, that has no _FillValue
-and is written whole. xarray reads 255, 254, 253 from the real file, and from the archive of the
-same variable if it has at most 1 KiB. From the archive of this one it reads NaN, 254, 253, with
-`_FillValue = 255`. So every 255, or -127 in signed bytes, is lost to means and plots.
-
-Cause: Layout::Of with a team (layer/layout.cpp) gives every spread record variable a `fill`, for
-its holes, which undoes the exception in ArrayOf. A fill is also a mark of missing values.
-
-Rule: write the holes of bytes out, as Shares::FillText does for text, and declare no fill.
-"""
+"""Bytes without a _FillValue are all data, also in a large variable of a shared file."""
 
 import xarray
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly
 
 BODY = r"""
@@ -35,7 +24,6 @@ BODY = r"""
 """
 
 
-@open_bug("shared_bytes_gain_a_fill_value")
 def test_shared_bytes_gain_a_fill_value(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

@@ -1,18 +1,6 @@
-"""A file with no unlimited dimension is one step, which is complete once all its variables are
-written whole, and is saved when the sync returns.
+"""A sync saves a shared file with no unlimited dimension, once its variables are whole."""
 
-Two ranks write the only variable whole, ncmpi_sync gives NC_NOERR on both, and the model then
-aborts. The real file has the values. The stream has no step, though the launch says that only "what
-came after its last sync may be missing". `ncdump` of the stub gives fill values, with exit code 0.
-A file of one process is saved at that sync.
-
-Cause: File::Save (layer/file.cpp) sends a shared file that is one step only at the close, since
-nothing counts what the ranks write to variables without records, and File::Sync then succeeds.
-
-Rule: a sync either saves all that is complete, or fails. Count those writes as for records.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, steps
 
 BODY = r"""
@@ -30,7 +18,6 @@ BODY = r"""
 """
 
 
-@open_bug("sync_does_not_save_shared_single_step")
 def test_sync_does_not_save_shared_single_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     assert launch(on(2, build(BODY, trigger))).code == 5

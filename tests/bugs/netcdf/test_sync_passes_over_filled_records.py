@@ -1,17 +1,8 @@
-"""A record whose variables are written whole is saved when the sync returns.
-
-ncmpi_fill_var_rec writes a whole variable of a record, and is how a program of PnetCDF writes a
-field with land: it fills, and then puts the rest. Two records are written so, each is synced with
-NC_NOERR, and the model then aborts. The real file has both. The stream has neither, nothing was
-said at the syncs, and the launch says that only "what came after its last sync may be missing". The
-rule `complete = sync` avoids it, but the page offers that for values that "are never written".
-
-Cause: File::Fill (layer/file_shared.cpp) only begins the record, so File::IsWhole never holds.
-
-Rule: a variable that was filled counts as whole at a sync, or when a later record begins.
+"""A sync saves a record whose variables were filled by ncmpi_fill_var_rec, and then written in
+part.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -30,7 +21,6 @@ BODY = r"""
 """
 
 
-@open_bug("sync_passes_over_filled_records")
 def test_sync_passes_over_filled_records(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

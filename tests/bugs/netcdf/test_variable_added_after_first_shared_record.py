@@ -1,17 +1,6 @@
-"""Every complete record is saved when the sync returns, and a first record may wait only "for
-the second, or for a sync".
+"""A whole record does not hold up later ones because a variable was defined after it."""
 
-A model writes record 0 whole, defines another variable, writes record 1 whole with that one too,
-and syncs. The sync gives NC_EIO: "record 1 is complete, but cannot be saved yet, since record 0
-lacks some of w", and so would every later one. If the variable comes after record 1, all is well.
-
-Cause: File::MayGrow (layer/file.cpp) holds back the first record of every shared file, and
-File::Refresh then adds the new variable to it, so that it is no longer whole.
-
-Rule: a record that has been whole is complete when a later one begins, with the variables it had.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -31,7 +20,6 @@ BODY = r"""
 """
 
 
-@open_bug("variable_added_after_first_shared_record")
 def test_variable_added_after_first_shared_record(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

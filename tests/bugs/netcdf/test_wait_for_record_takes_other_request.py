@@ -1,16 +1,6 @@
-"""A wait completes the requests that it names, and no others.
+"""A wait completes the requests that it names, and no others."""
 
-A model posts a variable without records and a record variable, waits for the second, and then for
-the first. That wait gives NC_EINVAL_REQUEST, and the model aborts. The real library accepts it.
-
-Cause: `Serve` (format/pnetcdf.cpp) leaves NC_REQ_NULL as the id of a request for a record, and
-`Wait` passes the list on as it is. If a list is as long as its queue, PnetCDF completes the whole
-queue without looking at the ids (`extract_reqs`), so the later id is no longer known.
-
-Rule: give requests ids of their own, and pass on only the ids that the real driver gave out.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.parallel_models import build, launch, on, plainly, real_records, steps
 
 BODY = r"""
@@ -27,7 +17,6 @@ BODY = r"""
 """
 
 
-@open_bug("wait_for_record_takes_other_request")
 def test_wait_for_record_takes_other_request(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(2, build(BODY, trigger))

@@ -1,0 +1,120 @@
+// How a File sees to it that values which were written never come back as fill.
+#include "layer/file.h"
+
+namespace sluice::netcdf {
+
+// A note of 0.6.0 tells only whether its record was whole.
+NotedCoverage File::CoverageIn(const Note& note) {
+  const Coverage old{.variables = note.variables, .pattern = note.written};
+  return Decode<NotedCoverage>(note.coverage)
+      .value_or(NotedCoverage{old, note.written == Digest() ? old : Coverage()});
+}
+
+Coverage File::CoverageOf(std::uint64_t index, Record& record) {
+  const bool is_fixed = &record == &fixed_;
+  if (is_fixed && shares_) return shares_->MeasureFixed(header_);
+  Coverage coverage{record.size()};
+  std::vector<std::size_t> spread;
+  for (std::size_t id = 0; id < record.size(); ++id) {
+    const Variable& variable = header_.variables[id];
+    if (variable.has_records == is_fixed || record[id].whole()) continue;
+    if (IsSpread(variable) && record[id].touched()) {
+      spread.push_back(id);
+    } else {
+      coverage.parts[id] = record[id].Written();
+    }
+  }
+  if (spread.empty()) return coverage;
+  std::vector<Portion> portions = shares_->Measure(header_, index, spread);
+  for (std::size_t i = 0; i < spread.size(); ++i)
+    coverage.parts[spread[i]] = std::move(portions[i]);
+  return coverage;
+}
+
+// What the program may have written there is not known, unless this launch has seen to the file.
+Status File::CheckNoGap(std::uint64_t index) {
+  if (index <= records_ || has_begun_ || place_.access() == Place::Access::kCreate) return {};
+  const bool is_known = arrears_.is_blank || (outlet_ != nullptr && outlet_->IsUnderWay());
+  if (is_known && !arrears_.HasAny(records_, index)) return {};
+  return Fail(Refuse(
+      {Code::kConflict, fmt::format("the program goes on at record {}, counting from 0, but Sluice "
+                                    "has only {} of them. Restart from an earlier checkpoint",
+                                    index, records_)}));
+}
+
+Status File::CheckNothingIsBlanked(Record& record, Coverage coverage) {
+  const auto refuse = [&](const std::string& what, std::size_t id) {
+    const Step step = first_step_ ? *first_step_ + next_ : outlet_->notes().End();
+    return Fail(Code::kConflict,
+                "only part of {} is written again, so values of {} would become fill values. A "
+                "step cannot be changed, but only replaced as by a restart, which writes all of "
+                "it. Nothing was discarded. To give up the old values, and any steps from {} on: "
+                "sluice rewind {} {}",
+                what, Quoted(header_.variables[id].name), step, ShellWord(outlet_->stream()), step);
+  };
+  for (const Coverage* const old : arrears_.Of(Arrears::kFixed)) {
+    if (const auto id = CoverageOf(0, fixed_).LackOf(*old)) return refuse("the file", *id);
+  }
+
+  std::vector<const Coverage*> olds = arrears_.Of(next_);
+  Coverage noted;
+  if (const Note* const note = NoteOf(next_)) olds.push_back(&(noted = CoverageIn(*note).own));
+  for (const Coverage* const old : olds) {
+    if (old->pattern != Digest()) {
+      std::vector<std::uint64_t> patterns;
+      for (const Values& values : record) patterns.push_back(values.Pattern());
+      coverage.pattern = DigestOf(std::as_bytes(std::span(patterns)));
+    }
+    std::erase_if(coverage.parts, [&](const auto& part) { return record[part.first].prefilled(); });
+    if (const auto id = coverage.LackOf(*old))
+      return refuse(fmt::format("record {}, counting from 0,", next_), *id);
+  }
+  return {};
+}
+
+Arrears File::ArrearsAfterRewind() const {
+  Arrears arrears = arrears_;
+  for (std::uint64_t index = next_; index < sent_end_; ++index) {
+    if (const Note* const note = NoteOf(index)) arrears.Add(index, CoverageIn(*note).own);
+  }
+  return arrears;
+}
+
+Status File::NoteArrears(Occasion occasion) {
+  for (auto& [index, record] : open_) {
+    if (measured_.contains(index)) continue;
+    arrears_.Pay(index, measured_[index] = CoverageOf(index, record));
+  }
+  const bool is_in_memory = IsOneStep() && !first_step_ && !KeepsFixed();
+  Arrears now = arrears_;
+  now.is_blank = occasion == Occasion::kClose && records_ == 0 &&
+                 (arrears_.is_blank || place_.access() == Place::Access::kCreate);
+  now.is_hollow = is_in_memory && !place_.stub().is_beside_file;
+  std::ranges::copy(doubts_.debts, std::back_inserter(now.debts));
+  for (const auto& [index, coverage] : measured_) now.Add(index, coverage);
+  if (is_in_memory && std::ranges::any_of(fixed_, &Values::touched)) {
+    Coverage coverage = CoverageOf(0, fixed_);
+    arrears_.Pay(Arrears::kFixed, coverage);
+    now.Pay(Arrears::kFixed, coverage);
+    now.Add(Arrears::kFixed, std::move(coverage));
+  }
+  return Agreed(NoteUnsent(now));
+}
+
+Status File::NoteUnsent(const Arrears& arrears) {
+  Bytes bytes = arrears == Arrears() ? Bytes() : Encode(arrears);
+  return bytes == place_.unsent() ? Status() : place_.NoteUnsent(std::move(bytes));
+}
+
+// The files of a stream may each have one record, so the last one's count too.
+Coverage File::UsualCoverage(const Coverage& own) const {
+  if (usual_) return *usual_;
+  if (const Note* const before = next_ > 0 ? NoteOf(next_ - 1) : nullptr)
+    return CoverageIn(*before).usual;
+  const std::vector<Note>& all = outlet_->notes().all();
+  const bool is_alike = next_ == 0 && !first_step_ && !IsOneStep() && !all.empty() &&
+                        all.back().variables == own.variables;
+  return is_alike ? CoverageIn(all.back()).usual : own;
+}
+
+}  // namespace sluice::netcdf
