@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds earlier releases from the repository's history, for the tests, and prints each build folder.
 #
-# Each gets bin/sluice, and from 0.4.0 on also lib/ and python/. A release never changes, so it is
+# Each gets bin/sluice, and from 0.4.0 on also its libraries. A release never changes, so it is
 # built once, in the user's cache. It is not optimised, since the tests give it little to do.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,6 +14,7 @@ cache=${XDG_CACHE_HOME:-$HOME/.cache}/sluice/releases
 build() {
   local targets=(sluice)
   [[ $1 == 0.[123].* ]] || targets+=(sluice_shared bindings/python/all)
+  [[ $1 == 0.[1-5].* ]] || targets+=(sluice_netcdf)
   git archive "${commits[$1]}" | tar -xC "$2"
   cmake -S "$2" -B "$2/build" --fresh -G Ninja --log-level=WARNING -DBUILD_TESTING=OFF \
     -DCMAKE_CXX_FLAGS_RELEASE=-DNDEBUG -DCMAKE_PREFIX_PATH="$PWD/build/deps/usr"
