@@ -78,8 +78,8 @@ std::vector<Log> Logs(int version) {
 }
 
 std::vector<std::string> NamesInLogs() {
-  std::vector<std::string> names{"ocean", "ice",  "a-stream-with-a-long-name", "shared", "backlog",
-                                 "runs",  "grown"};
+  std::vector<std::string> names{
+      "ocean", "ice", "a-stream-with-a-long-name", "shared", "backlog", "runs", "grown", "grids"};
   for (int brief = 0; brief < 60; ++brief) names.push_back(fmt::format("brief-{}", brief));
   return names;
 }
@@ -136,9 +136,10 @@ void ExpectSameStage(const core::FlashRecord& flash, const ledger3::core::Buffer
   }
 }
 
-// The conversion adds only each group's size.
+// The conversion adds only each group's size, which version 6 had.
 void ExpectSameNews(auto groups, const auto& was) {
   for (auto& [name, group] : groups) {
+    if constexpr (requires { was.begin()->second.size; }) continue;
     const std::uint32_t size = std::exchange(group.size, core::GroupSizes::kNone);
     EXPECT_TRUE(size <= group.ranks || size == core::GroupSizes::kSeveral) << name;
   }
@@ -158,7 +159,7 @@ void ExpectSameHolders(const core::StepHolders& is, const auto& was) {
 }
 
 class EarlierLog : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(OfVersion, EarlierLog, testing::Values(1, 2, 3, 4, 5, 6));
 
 TEST_P(EarlierLog, GivesTheReleasesStateAfterEveryEntry) {
   for (const Log& log : Logs(GetParam())) {
@@ -268,6 +269,10 @@ TEST(Version4Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
 
 TEST(Version5Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
   ExpectConvertedWhole<ledger5::core::Ledger>(5, ledger5::migration::Open);
+}
+
+TEST(Version6Log, IsConvertedWithEveryStepAndStreamAtTheFirstNewEntry) {
+  ExpectConvertedWhole<ledger6::core::Ledger>(6, ledger6::migration::Open);
 }
 
 TEST(Version3Log, PassesNoLaterEntryToTheSealedRules) {

@@ -43,3 +43,8 @@ def call_beside(program: Path, function: Callable[[], T]) -> T:
         env=os.environ | {"SLUICE_BUILD": str(build), "PYTHONPATH": paths},
     )
     return cast(T, pickle.loads(answer))
+
+
+def name_in_refusals(version: str) -> str:
+    """A handshake has carried its release since 0.6.0."""
+    return version if version >= "0.6.0" else "0.5.0 or earlier"

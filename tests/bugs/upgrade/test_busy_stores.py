@@ -27,7 +27,7 @@ from lab import Cluster, Lab, filled, run
 from lab.archives import opened
 from sluice import errors
 
-RELEASES = ["0.4.0", "0.5.0"]
+RELEASES = ["0.4.0", "0.5.0", "0.6.0"]
 BUSY = [f"{release}-busy-{end}" for release in RELEASES for end in ("stopped", "killed")]
 
 

@@ -12,7 +12,7 @@ import sluice
 from lab import Lab, LocalCluster, declaration, error_of, expect, filled, run
 from sluice import errors
 
-SINCE_0_2 = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+SINCE_0_2 = ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 MADE_SINCE_0_2 = [f"{release}-{end}" for release in SINCE_0_2 for end in ("stopped", "killed")]
 UPGRADED = [f"{release}-upgraded" for release in SINCE_0_2]
 USED = ["0.1.0-stopped", "0.1.0-killed", *MADE_SINCE_0_2, *UPGRADED]
@@ -147,12 +147,12 @@ def test_upgrade_old_release_destroys(lab: Lab, store: str) -> None:
     start(cluster)
     put(cluster.connect(), "new", 0)
     folders = [cluster.folder / f"node-{node}" for node in range(4)]
-    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 4 for f in folders))
+    cluster.await_status(lambda _: all(version(f / "ledger/ledger.copy") > 5 for f in folders))
     cluster.sluice("export", "--to", "saved", "new").must()
-    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 6
+    assert json.loads(Path("saved/.sluice.json").read_text())["format"] == 7
     nodes = cluster.kill(how=signal.SIGTERM)
     logs = [Path(node["data_dirs"][0], "log/ledger.log") for node in nodes if node["voter"]]
-    assert [version(log) for log in logs] == [5] * 4
+    assert [version(log) for log in logs] == [6] * 4
 
 
 @pytest.mark.parametrize("rebooted", ["012", "0123"])

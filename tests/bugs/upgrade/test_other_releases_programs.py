@@ -6,8 +6,9 @@ import pytest
 
 import sluice
 from lab import BUILD, ROOT, SLUICE, Cluster, Lab, error_of, expect, program_of, release, run
+from lab.releases import name_in_refusals
 
-EARLIER = ["0.4.0", "0.5.0"]
+EARLIER = ["0.4.0", "0.5.0", "0.6.0"]
 NOT_LOADED = 127
 CPP_MONITOR = """
 #include <sluice/client.h>
@@ -23,8 +24,8 @@ int main() {
 """
 
 
-def names_both(message: str) -> bool:
-    return "0.5.0 or earlier" in message and sluice.__version__ in message
+def names_both(message: str, version: str) -> bool:
+    return name_in_refusals(version) in message and sluice.__version__ in message
 
 
 def refusal_of_status(cluster: Cluster) -> str:
@@ -46,9 +47,9 @@ def test_programs_and_nodes_of_two_releases_name_both(lab: Lab, version: str, ea
     nodes = lab.up("--nodes", 3, program=old if earlier == "nodes" else SLUICE)
     user = Cluster(nodes.folder, old if earlier == "program" else SLUICE)
     command = user.try_put(0, b"lost?")
-    expect(command.code == 1 and names_both(command.err), command)
+    expect(command.code == 1 and names_both(command.err, version), command)
     python = user.call(refusal_of_status)
-    expect("Denied" in python and names_both(python), python)
+    expect("Denied" in python and names_both(python, version), python)
 
 
 @pytest.mark.parametrize("version", EARLIER)

@@ -14,6 +14,7 @@ from lab import (
     wait_until,
 )
 from lab.archives import opened
+from lab.releases import name_in_refusals
 
 
 def put_four(cluster: Cluster) -> None:
@@ -23,7 +24,7 @@ def put_four(cluster: Cluster) -> None:
     first.detach()
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 def test_upgrade_stops_running_archive(lab: Lab, version: str) -> None:
     cluster = lab.up(program=program_of(version))
     words = ["archive", "s", "--group", "g", "--to", "out"]
@@ -39,7 +40,9 @@ def test_upgrade_stops_running_archive(lab: Lab, version: str) -> None:
     with client.writer("s") as writer:
         for step in range(2, 5):
             writer.put(step, filled(64, 10 + step), declaration(64))
-    told = eventually(lambda: "Sluice 0.5.0 or earlier and the node" in said.read_text())
+    told = eventually(
+        lambda: f"Sluice {name_in_refusals(version)} and the node" in said.read_text()
+    )
     expect(told and archive.poll() != 0, said.read_text())
     archive.kill()  # That of 0.5.0 waits for other nodes.
     archive.wait()
