@@ -81,6 +81,7 @@ def put_climate(client: sluice.Client, days: Iterable[int]) -> sluice.Writer:
     ]
     writer = client.writer("climate")
     for day in days:
-        pieces = {"time": np.array(day + 0.5), "area": np.float32([1, 2, 3]), "t": climate(day)}
+        area = np.array([1, 2, 3], np.float32)
+        pieces = {"time": np.array(day + 0.5), "area": area, "t": climate(day)}
         writer.put(day, pieces, sluice.Declaration(arrays))
     return writer
