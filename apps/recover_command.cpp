@@ -112,8 +112,9 @@ class Recover {
     if (!client) return Fail(client.error());
     // Voters whose ledgers differ give no status, however long it waits.
     const Timeout all = connection_.Remaining();
-    const auto before = client->GetStatus(accepts_loss_ ? std::min<Timeout>(all / 2, 5s) : all);
-    if (!before && before.error().code == Code::kUnavailable && accepts_loss_ && gone_.empty()) {
+    const bool may_settle_tie = accepts_loss_ && gone_.empty();
+    const auto before = client->GetStatus(may_settle_tie ? std::min<Timeout>(all / 2, 5s) : all);
+    if (!before && before.error().code == Code::kUnavailable && may_settle_tie) {
       return client->AcceptLoss(connection_.Remaining()).map([] {
         fmt::print("The cluster goes on, without any node or folder that it waited for\n");
       });
@@ -157,7 +158,7 @@ class Recover {
     }
     const auto list_the_rest = [&] {
       return client.GetStatus(connection_.Rest()).and_then([&](ClusterStatus after) {
-        // The status has them until their removal is on disk, and new clients would wait for them.
+        // A lone survivor's status still has them, and new clients would wait for them.
         std::erase_if(after.nodes, [&](const NodeStatus& node) {
           return !node.up && std::ranges::count(gone_, node.id) > 0;
         });

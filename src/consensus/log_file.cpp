@@ -30,6 +30,13 @@ Status LogFile::Load() {
   if (!file) return Fail(file.error());
   Bytes state;
   const auto replay = [&](ByteView payload) {
+    if (file->version <= 5) {
+      auto record = Decode<WithEntries<EarlierRecord>>(payload);
+      if (!record) return false;
+      auto& [term, witnessed, after, snapshot] = record->head;
+      return Replay({{term, witnessed, after, std::move(snapshot)}, std::move(record->entries)},
+                    state);
+    }
     auto record = Decode<WithEntries<Record>>(payload);
     return record && Replay(std::move(*record), state);
   };
@@ -43,7 +50,7 @@ Status LogFile::Load() {
   } else {
     log_ = {};
     term_ = 0;
-    witnessed_ = 0;
+    witnessed_ = known_committed_ = 0;
   }
   if (file->end != io::RecordFile::End::kClean) condition_ = Condition::kTorn;
   MarkSaved();
@@ -55,7 +62,7 @@ Status LogFile::Load() {
 }
 
 bool LogFile::Replay(WithEntries<Record> record, Bytes& state) {
-  auto& [term, witnessed, after, snapshot] = record.head;
+  auto& [term, witnessed, after, snapshot, committed] = record.head;
   if (snapshot) {
     if (!ValidImage(*snapshot, {}, term)) return false;
     log_ = Log(snapshot->base, std::move(snapshot->membership));
@@ -67,7 +74,8 @@ bool LogFile::Replay(WithEntries<Record> record, Bytes& state) {
   witnessed_ = witnessed;
   log_.DropAfter(after);
   for (Entry& entry : record.entries) Append(std::move(entry));
-  return true;
+  known_committed_ = committed;
+  return committed <= log_.last().index;
 }
 
 Snapshot LogFile::SnapshotAt(LogIndex index) const {
@@ -95,13 +103,14 @@ void LogFile::Append(Entry entry) {
 void LogFile::DropAfter(LogIndex index) {
   log_.DropAfter(index);
   saved_through_ = std::min(saved_through_, index);
+  known_committed_ = std::min(known_committed_, index);
 }
 
 bool LogFile::Save() {
   if (log_.empty() || (head_saved_ && saved_through_ == log_.last().index)) return true;
   if (condition_ == Condition::kWhole) {
     Bytes bytes;
-    AddRecord(Record{term_, witnessed_, saved_through_}, log_.After(saved_through_), bytes);
+    AddRecord(Record{term_, witnessed_, saved_through_, {}, known_committed_}, log_.After(saved_through_), bytes);
     if (Status appended = place().Append(kName, bytes); !appended) {
       condition_ = Condition::kTorn;
       write_error_ = std::move(appended.error());
@@ -110,6 +119,12 @@ bool LogFile::Save() {
   if (condition_ == Condition::kTorn) return Rewrite();
   MarkSaved();
   return true;
+}
+
+void LogFile::SaveCommitted() {
+  if (known_committed_ == saved_committed_ || condition_ == Condition::kTorn) return;
+  head_saved_ = false;
+  std::ignore = Save();  // After a failure the next Save() tries again, and reports it.
 }
 
 bool LogFile::RewriteIfDeleted() {
@@ -132,6 +147,7 @@ bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
   if (!WriteWhole(record, entries)) return false;
   log_ = Log(base, record.snapshot->membership);
   appended_bytes_ = 0;
+  known_committed_ = 0;
   for (Entry& entry : entries) Append(std::move(entry));
   MarkSaved();
   host_.Restore(record.snapshot->state);
@@ -140,7 +156,7 @@ bool LogFile::Replace(Snapshot snapshot, std::vector<Entry> entries) {
 
 void LogFile::Clear() {
   log_ = {};
-  witnessed_ = 0;
+  witnessed_ = known_committed_ = 0;
   condition_ = Condition::kTorn;
   if (Status removed = place().Remove(kName); !removed) write_error_ = removed.error();
 }
@@ -166,7 +182,8 @@ bool LogFile::CompactIfDue() {
 
 bool LogFile::Rewrite() {
   const LogIndex base = log_.base().index;
-  if (!WriteWhole({term_, witnessed_, base, SnapshotAt(base)}, log_.After(base))) return false;
+  const Record record{term_, witnessed_, base, SnapshotAt(base), known_committed_};
+  if (!WriteWhole(record, log_.After(base))) return false;
   MarkSaved();
   return true;
 }
@@ -209,6 +226,7 @@ void LogFile::RemoveOldOverflow() {
 void LogFile::MarkSaved() {
   head_saved_ = true;
   saved_through_ = log_.last().index;
+  saved_committed_ = known_committed_;
 }
 
 }  // namespace sluice::consensus

@@ -6,6 +6,7 @@
 // reboot.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -32,6 +33,8 @@ class LogFile {
   [[nodiscard]] Term term() const { return term_; }
   // An index that was committed elsewhere when this log did not reach it, or 0.
   [[nodiscard]] LogIndex witnessed() const { return witnessed_; }
+  // The last of its entries that this process, or an earlier one, knew to be committed.
+  [[nodiscard]] LogIndex known_committed() const { return known_committed_; }
   [[nodiscard]] std::size_t state_bytes() const { return state_bytes_; }
   // With the host's present state.
   [[nodiscard]] Snapshot SnapshotAt(LogIndex index) const;
@@ -42,9 +45,12 @@ class LogFile {
   void Append(Entry entry);
   void DropAfter(LogIndex index);
   void Commit(LogIndex index) { log_.Commit(index); }
+  // No promise depends on this, so it waits for the next entry or for SaveCommitted().
+  void NoteCommitted(LogIndex index) { known_committed_ = std::max(known_committed_, index); }
 
   // Whether the file now holds everything.
   [[nodiscard]] bool Save();
+  void SaveCommitted();
   // Why a write has failed since this was last asked, if one has.
   [[nodiscard]] std::optional<Error> TakeWriteError() { return std::exchange(write_error_, {}); }
   // Leaves the overflow folder, if there is room again. That costs a snapshot.
@@ -68,6 +74,14 @@ class LogFile {
     LogIndex witnessed = 0;
     LogIndex after = 0;  // The record's entries take the place of all that followed this index.
     std::optional<Snapshot> snapshot;
+    LogIndex committed = 0;
+  };
+  // Up to format 5.
+  struct EarlierRecord {
+    Term term = 0;
+    LogIndex witnessed = 0;
+    LogIndex after = 0;
+    std::optional<Snapshot> snapshot;
   };
 
   [[nodiscard]] bool Replay(WithEntries<Record> record, Bytes& state);
@@ -85,9 +99,11 @@ class LogFile {
   Log log_;
   Term term_ = 0;
   LogIndex witnessed_ = 0;
+  LogIndex known_committed_ = 0;
 
   bool head_saved_ = true;  // term_ and witnessed_.
   LogIndex saved_through_ = 0;
+  LogIndex saved_committed_ = 0;
   std::optional<Error> write_error_;
   Condition condition_ = Condition::kWhole;
   std::size_t state_bytes_ = 0;

@@ -80,6 +80,7 @@ class RaftMember final : public Member {
     clock_.Advance(now);
     raft_seat_.Tick();
     refounding_.Tick();
+    file_.SaveCommitted();
     if (log().last().index >= owed_) {
       owed_ = host_.Applied();
       owed_since_ = clock_.now();

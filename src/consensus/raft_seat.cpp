@@ -146,6 +146,7 @@ bool RaftSeat::CommitsWith(SeatId leader, Term term) const {
 }
 
 void RaftSeat::ApplyThrough(LogIndex last) {
+  file_.NoteCommitted(last);
   for (LogIndex applied = host_.Applied(); applied >= log_.base().index && applied < last;
        ++applied) {
     host_.Apply(applied + 1, log_.After(applied).front().data);

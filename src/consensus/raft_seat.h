@@ -32,6 +32,9 @@ class RaftSeat {
   void Receive(RaftMessage message, std::vector<Entry> entries);
   void Tick();
 
+  // For entries that are committed.
+  void ApplyThrough(LogIndex last);
+
   // These three need Leading(). A change needs the last one to be committed.
   void Propose(ByteView data);
   void Change(Membership membership);
@@ -59,7 +62,6 @@ class RaftSeat {
   // Whether the entries that this follower has just saved are committed, because it and their
   // leader are a majority. Its host then need not wait for the leader to say so.
   [[nodiscard]] bool CommitsWith(SeatId leader, Term term) const;
-  void ApplyThrough(LogIndex last);
   void Install(Snapshot snapshot);
   void Submit(Libraft::Effects effects, Entry entry);
   void Perform(Libraft::Effects effects);

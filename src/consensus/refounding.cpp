@@ -37,11 +37,14 @@ bool Refounding::Leaderless() const {
 }
 
 // Every majority must include two logs, or one if there is nobody left to hear from. A founding
-// that was cut short may have reached no majority, and has nothing to lose.
+// that was cut short may have reached no majority, and has nothing to lose. Voters that are gone
+// count as empty: if they run after all, they are too few to commit.
 bool Refounding::Quorate(const Testimonies& testimonies) const {
   const Canvass::Roll roll = canvass_.RollOf(testimonies);
   if (roll.silent.empty()) return roll.empty.size() < roll.majority || log_.Unused();
-  return roll.silent.size() + roll.empty.size() + 2 <= roll.majority;
+  const std::size_t logs_in_common =
+      host_.AreGone({roll.silent.begin(), roll.silent.end()}) ? 1 : 2;
+  return roll.silent.size() + roll.empty.size() + logs_in_common <= roll.majority;
 }
 
 Lack Refounding::Awaited(const Testimonies& testimonies) const {
@@ -90,6 +93,8 @@ void Refounding::Forget() {
 }
 
 void Refounding::Poll() {
+  // After a restart the host is behind, and no leader may come to say how far.
+  if (!host_.InTouch()) raft_seat_.ApplyThrough(file_.known_committed());
   round_trip_ = canvass_.RoundTrip().value_or(round_trip_);
   raft_seat_.ExpectRoundTrip(round_trip_);
   const Testimonies testimonies = canvass_.Survey(canvass_.Members());

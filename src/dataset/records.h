@@ -16,7 +16,7 @@ namespace sluice::dataset {
 using Json = nlohmann::json;
 
 inline constexpr const char* kRecordFile = ".sluice.json";
-inline constexpr int kRecordsFormat = 6;
+inline constexpr int kRecordsFormat = 7;
 
 [[nodiscard]] Checksum ChecksumOfText(std::string_view text);
 

@@ -99,6 +99,7 @@ Result<RecordFile> ReadRecordFile(Directory& directory, const RecordFormat& form
     return Fail(Code::kDenied, "{} has format {}, from a later release; this one reads format {}",
                 format.name, header->second, format.version);
   }
+  file.version = header->second;
   file.outdated = header->second < format.version;
   ByteView rest = ByteView(file.contents).subspan(kHeaderBytes);
   while (const std::optional<ByteView> payload = PayloadOf(rest)) {

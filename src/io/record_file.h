@@ -34,6 +34,7 @@ struct RecordFile {
   Bytes contents;
   std::vector<ByteView> payloads;  // Up to the first bad record. They point into `contents`.
   End end = End::kClean;           // Only a clean file may be appended to.
+  std::uint64_t version = 0;
   // An earlier release would take it for its own, so it must be replaced before it is added to.
   bool outdated = false;
 };

@@ -600,6 +600,7 @@ class NodeProcess {
          .metrics_bind = {bind_host_, options_.metrics_port},
          .owner = options_.owner,
          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
+         .list_nodes = std::bind_front(&NodeProcess::ListNodes, this),
          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
          .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
          .on_flash_given_up = [this] { ForgetMissingFlash(); },
@@ -611,6 +612,16 @@ class NodeProcess {
          .folder_trouble = [this] { return watch_->Trouble(); },
          .wants_restart = [this] { return watch_->WantsRestart(); },
          .keeps_deleted_arena = std::bind_front(&NodeProcess::KeepDeletedArena, this)});
+  }
+
+  void ListNodes(const wire::NodeAddresses& nodes, const wire::ListedAt& at) const {
+    const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
+    if (const Status listed = wire::ListNodes(file, nodes, at); !listed) {
+      spdlog::error(
+          "one fault could take every node that the cluster file lists, and it cannot add the "
+          "others, so add some by hand: {}",
+          listed.error().message);
+    }
   }
 
   // Whoever has deleted the cluster file too was clearing up.

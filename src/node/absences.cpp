@@ -34,9 +34,9 @@ bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummar
 }
 
 void NoteUnreachablePage(const core::State& state, const core::StagedStep& staged,
-                         BufferStatus& step) {
+                         const std::vector<bool>& present, BufferStatus& step) {
   const core::Edition& edition = *state.catalogs.FindEdition(staged.generation);
-  const core::Edition::Page* page = core::FindUnreachablePage(state, edition);
+  const core::Edition::Page* page = core::FindUnreachablePage(state, edition, present);
   if (page == nullptr) return;
   std::set<NodeId> nodes(step.absent_nodes.begin(), step.absent_nodes.end());
   nodes.insert(page->holders.begin(), page->holders.end());
@@ -68,7 +68,7 @@ Absences::Absences(const core::State& state, ClusterStatus& status, std::vector<
     }
     const std::size_t absent = step.absent_nodes.size();
     step.stranded = staged.storage.lost && absent > 0;  // Its parity is spent.
-    if (!staged.catalog.present()) NoteUnreachablePage(state, staged, step);
+    if (!staged.catalog.present()) NoteUnreachablePage(state, staged, present_, step);
     step.durable = step.durable && step.absent_nodes.empty();
     if (!step.stranded && absent > std::min(state.policy.parity, 1U)) {
       doubts_.push_back({&step, staged.generation});

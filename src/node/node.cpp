@@ -17,6 +17,7 @@
 #include "node/history/history_desk.h"
 #include "node/leader/kept_clocks.h"
 #include "node/leader/leader.h"
+#include "node/replication/contact_list.h"
 #include "node/replication/disk_copy.h"
 #include "node/replication/enrolment.h"
 #include "node/replication/replica.h"
@@ -383,7 +384,9 @@ class StagingNode final : public Node {
 
   wire::Report ReportFor(const wire::Probe& probe) {
     keeper_.Audit();
-    const bool sound = !replica_checker_.differs() && keeper_.Sound() && page_keeper_.Sound();
+    if (feed_.Current()) contact_list_.Review();
+    const bool sound = !replica_checker_.differs() && keeper_.Sound() && page_keeper_.Sound() &&
+                       !contact_list_.writing();
     // A voter that has yet to get its first log, or takes no entries, protects nothing.
     const std::uint64_t seat = member_->KeepsUp() ? member_->seat().id : 0;
     wire::Report report{probe,   self_.id(), self_.info.incarnation, seat, sound,
@@ -526,6 +529,7 @@ class StagingNode final : public Node {
     TendPages();
     TendFolders(now);
     true_folder_.Tick();
+    if (feed_.Current()) contact_list_.Review();
     enrolment_->Tick(/*may_join=*/!replica_checker_.OfAnotherSalvage() &&
                      !true_folder_.MayHaveToSpeak());
     if (heartbeats_.Due(now, timeouts.heartbeat_period)) SendHeartbeat();
@@ -572,6 +576,7 @@ class StagingNode final : public Node {
   Lookout lookout_;
   Outreach outreach_{self_, state(), peers_};
   TrueFolder true_folder_{self_, state(), feed_, proposer_, disk_copy_};
+  ContactList contact_list_{self_, state(), *io_.disk_loop, io_.list_nodes};
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;

@@ -29,19 +29,31 @@ struct Introduce {
   Address address;
   Origin origin{};
   std::vector<Card> cards{};
+  Incarnation incarnation{};
+  std::uint64_t disk = 0;
   Checksum checksum = Sum();
   [[nodiscard]] Checksum Sum() const {
-    return ChecksumOf(Encode(origin)) + ChecksumOf(Encode(std::pair(from, address)));
+    return ChecksumOf(Encode(origin)) + ChecksumOf(Encode(std::pair(from, address))) +
+           ChecksumOf(Encode(std::pair(incarnation, disk)));
   }
 };
 // Answered on the same connection, with a LinkAnswer.
 struct LinkCheck {};
+// Another process has the caller's id, by the ledger as of that entry, and runs.
+struct IdTaken {
+  Address holder;
+  LogIndex as_of = 0;
+};
 struct LinkAnswer {
   Origin origin;
   std::string obstacle{};  // Why the node cannot call the one that asked, if so.
   NodeId from = kNoNode;
+  Incarnation incarnation{};
+  std::optional<IdTaken> taken{};
   Checksum checksum = Sum();
-  [[nodiscard]] Checksum Sum() const { return ChecksumOf(Encode(origin)); }
+  [[nodiscard]] Checksum Sum() const {
+    return ChecksumOf(Encode(origin)) + ChecksumOf(Encode(std::pair(incarnation, taken)));
+  }
 };
 inline constexpr std::size_t kMaxLinkAnswerBytes = 4 * kKiB;
 // From a client whose gateway fails it, to a voter. Answered on the same connection, with a Pong.

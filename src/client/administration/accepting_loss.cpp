@@ -105,6 +105,8 @@ Steps<void> Administration::GoOnWithout(Tries& tries, std::set<std::uint32_t> go
     if (Status silent = CheckAreSilent(*status, gone); !silent) co_return silent;
     Error why{Code::kUnavailable, status->awaiting};
     bool done = status->has_quorum;
+    // The status has a removed node until no reboot can undo that, which takes two disks.
+    const bool can_last = std::ranges::count(status->nodes, true, &NodeStatus::up) > 1;
     for (const NodeStatus& node : status->nodes) {
       if (!status->has_quorum || !gone.contains(node.id)) continue;
       if (node.state != NodeState::kDead) {
@@ -115,6 +117,9 @@ Steps<void> Administration::GoOnWithout(Tries& tries, std::set<std::uint32_t> go
       auto dismissing = Dismiss(tries, node.id, /*drain=*/false);
       const Status dismissed = co_await dismissing;
       if (!dismissed) co_return dismissed;
+      if (!can_last) continue;
+      why.message = fmt::format("the removal of node {} has yet to reach enough disks", node.id);
+      done = false;
     }
     if (done) co_return Status();
     const bool again = co_await tries.Retry(why);

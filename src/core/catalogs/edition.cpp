@@ -154,6 +154,12 @@ const Edition::Page* FindUnreachablePage(const Overview& state, const Edition& e
   return FindPageWithNo(edition, [&](NodeId node) { return CanReturnPages(state, edition, node); });
 }
 
+const Edition::Page* FindUnreachablePage(const Overview& state, const Edition& edition,
+                                         const std::vector<bool>& present) {
+  return FindPageWithNo(
+      edition, [&](NodeId node) { return present[node] && CanReturnPages(state, edition, node); });
+}
+
 const Edition::Page* FindLostPage(const Overview& state, const Edition& edition) {
   return FindPageWithNo(edition, [&](NodeId node) {
     return !state.nodes[node].removed && edition.holders.at(node) != PagesOnNode::kGone;

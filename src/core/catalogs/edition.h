@@ -39,6 +39,10 @@ namespace sluice::core {
 // A page that none of its holders can return now, if there is one,
 [[nodiscard]] const Edition::Page* FindUnreachablePage(const Overview& state,
                                                        const Edition& edition);
+// or that none of the `present` can,
+[[nodiscard]] const Edition::Page* FindUnreachablePage(const Overview& state,
+                                                       const Edition& edition,
+                                                       const std::vector<bool>& present);
 // and one of which each holder is removed, or has said that it is gone.
 [[nodiscard]] const Edition::Page* FindLostPage(const Overview& state, const Edition& edition);
 

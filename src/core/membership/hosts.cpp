@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/coverage.h"
+#include "core/cluster/domains.h"
 #include "core/cluster/racks.h"
 #include "core/cluster/room.h"
 #include "core/windows/window.h"
@@ -134,7 +136,10 @@ Status TryDomainsWithout(State& state, NodeId leaving, const std::function<Statu
 std::string WhyHostsAreExposed(const Overview& state) {
   if (state.domains_are_hosts) {
     const std::size_t hosts = CountHosts(state, [](const Node& node) { return !node.removed; });
-    return hosts < kMinHostDomains ? "its nodes are on two hosts only; start one on a third" : "";
+    if (hosts < kMinHostDomains) return "its nodes are on two hosts only; start one on a third";
+    if (LossesCovered(state) >= LossesCoveredBy(state.policy, hosts)) return "";
+    return "the parity is for two hosts at once, but these racks can spread the ledger's votes "
+           "only for one; add a host to a rack that has a single one, or in a new rack";
   }
   if (LiveHosts(state) < kMinHostDomains) return "";
   return fmt::format(

@@ -134,6 +134,13 @@ State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders)
   return state;
 }
 
+bool IsStranger(const Node& holder, Incarnation incarnation, const Address& control,
+                std::uint64_t disk) {
+  const NodeInfo& listed = holder.info;
+  return !holder.dead && !holder.removed && incarnation != listed.incarnation &&
+         control != listed.control && (disk == kNoDisk || disk != listed.disk);
+}
+
 Status Apply(State& state, const Join& join) {
   const NodeId id = join.node.id;
   if (id >= kMaxNodes) return Fail(Code::kTooLarge, "node ids end at {}", kMaxNodes - 1);
@@ -144,6 +151,10 @@ Status Apply(State& state, const Join& join) {
   const bool restarted = before.info.incarnation != join.node.incarnation;
   if (before.info.incarnation != join.replaces) return Unknown({id});
   if (!restarted && (before.removed || !before.dead)) return {};
+  if (IsStranger(before, join.node.incarnation, join.node.control, join.node.disk)) {
+    return Fail(Code::kUnavailable, "node {} may still be running at {}", id,
+                FormatAddress(before.info.control));
+  }
   if (Status fits = before.removed ? FitLedgerTo(state, join.node) : Status(); !fits) return fits;
   Enrol(state, join.node);
   state.nodes[id].recovering = true;

@@ -8,6 +8,11 @@ namespace sluice::core {
 // `founders` are in order of id, from 0.
 [[nodiscard]] State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders);
 
+// Whether a process that claims the holder's id may be running beside it, and so must wait for its
+// death. A restart is known by its address or its disk, which only one process can have.
+[[nodiscard]] bool IsStranger(const Node& holder, Incarnation incarnation, const Address& control,
+                              std::uint64_t disk);
+
 [[nodiscard]] Status Apply(State& state, const Join& join);
 [[nodiscard]] Status Apply(State& state, const Recovered& recovered);
 [[nodiscard]] Status Apply(State& state, const DeclareDead& death);

@@ -114,7 +114,12 @@ std::string WhyNoDiskIsSpare(const Overview& state, const std::set<NodeId>& trou
     }
     disks[node.info.id] = is_absent(node) || lost.contains(node.domain) ? kNoDisk : node.info.disk;
   }
-  if (DisksVouch(state, Forgetful(state, disks))) return {};
+  if (DisksVouch(state, Forgetful(state, disks))) {
+    // A salvage asks the same of a copy, which hears one write later what is on disk.
+    return state.on_disk < state.rearranged_at
+               ? "the last change of nodes has yet to reach enough disks"
+               : "";
+  }
   return "so few disks have the ledger that a reboot could spare none; start the nodes that are "
          "dead, or remove them, and mount any state folder that is absent";
 }

@@ -134,25 +134,31 @@ class ControlPort::Connection final : public io::Receiver {
     return {.session = session_, .putting = {}, .bare = true};
   }
 
+  bool Heeds() {
+    const bool was_heeded = std::exchange(heeded_, parts_.peers.Vet(caller_));
+    if (!heeded_ || was_heeded) return heeded_;
+    parts_.peers.Learn(caller_.from, caller_.address, caller_.cards);
+    if (caller_.to == parts_.self.id()) port_.last_from_[caller_.from] = serial_;
+    return true;
+  }
+
   bool Handle(const wire::Introduce& introduction) {
     if (introduction.from >= kMaxNodes || introduction.checksum != introduction.Sum()) return false;
-    origin_ = introduction.origin;
-    const bool kin = parts_.peers.Vet(introduction.from, origin_);
-    if (kin) parts_.peers.Learn(introduction.from, introduction.address, introduction.cards);
+    caller_ = introduction;
+    heeded_ = false;
+    const bool kin = Heeds();
     if (introduction.to != parts_.self.id()) {
       // The cluster file may list this node in a founder's place. The caller is told who leads.
       if (kin) parts_.deliver(introduction.from, wire::Seek{});
       return false;
     }
     peer_ = introduction.from;
-    if (kin) port_.last_from_[peer_] = serial_;
     channel_->Limit(wire::kMaxReplyBytes, 0);
     return true;
   }
 
   bool Handle(wire::LinkCheck /*check*/) {
-    channel_->Send({Encode(wire::LinkAnswer{
-        parts_.peers.origin(), parts_.peers.obstacles().Before(peer_), parts_.self.id()})});
+    channel_->Send({Encode(parts_.peers.AnswerTo(caller_))});
     return true;
   }
 
@@ -164,7 +170,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   bool Handle(wire::PeerMessage message) {
     if (peer_ == kNoNode) return false;
-    if (parts_.peers.Vet(peer_, origin_)) parts_.deliver(peer_, std::move(message));
+    if (Heeds()) parts_.deliver(peer_, std::move(message));
     return true;
   }
 
@@ -309,7 +315,8 @@ class ControlPort::Connection final : public io::Receiver {
   Instant accepted_at_ = parts_.self.loop.Now();
   Instant heard_at_ = accepted_at_;
   NodeId peer_ = kNoNode;
-  wire::Origin origin_;                // The peer's.
+  wire::Introduce caller_;
+  bool heeded_ = false;
   std::uint64_t accounted_bytes_ = 0;  // As of the last LongMessageArrives,
   bool ended_one_ = false;             // and whether a message has been whole since.
   bool client_ = false;

@@ -285,9 +285,13 @@ void Surveyor::DoubtDurability(const Reports& reports, ClusterStatus& status) co
   for (const auto& [node, report] : reports) {
     if (!report.folder_trouble.empty() || report.ledger_copy_fails) troubled.insert(node);
   }
-  if (!troubled.empty() && state_.flash_spread != 0 && status.not_durable.empty()) {
-    status.not_durable = core::WhyNoDiskIsSpare(state_, troubled);
-    if (!status.not_durable.empty()) {
+  std::set<NodeId> unsure = troubled;
+  for (const core::Node& node : state_.nodes) {
+    if (!node.removed && !node.dead && !reports.contains(node.info.id)) unsure.insert(node.info.id);
+  }
+  if (!unsure.empty() && state_.flash_spread != 0 && status.not_durable.empty()) {
+    status.not_durable = core::WhyNoDiskIsSpare(state_, unsure);
+    if (!status.not_durable.empty() && !troubled.empty()) {
       status.not_durable +=
           fmt::format(", or mend its disk: see the log of node {}", fmt::join(troubled, ", "));
     }

@@ -41,11 +41,13 @@ struct Head {
   StandingNote::Mark mark{};
 };
 
-// Up to format 4 there was one, with only the owner.
+// That has only the owner.
+bool HasOneHead(const io::RecordFile& file) { return file.version <= 4; }
+
 std::optional<Head> LastHeadOf(const io::RecordFile& file) {
   const std::size_t records = file.payloads.size();
   if (records < kFirstEntries) return std::nullopt;
-  if (file.outdated) {
+  if (HasOneHead(file)) {
     const auto owner = Decode<std::uint64_t>(file.payloads[0]);
     return owner ? std::optional(Head{*owner}) : std::nullopt;
   }
@@ -65,7 +67,7 @@ Status Replay(const io::RecordFile& file, core::Ledger& ledger) {
   if (const Result<bool> restored = ledger.Restore(file.payloads[1]); !restored) {
     return Fail(restored.error());
   }
-  for (std::size_t at = kFirstEntries; at < file.payloads.size(); at += file.outdated ? 1 : 2) {
+  for (std::size_t at = kFirstEntries; at < file.payloads.size(); at += HasOneHead(file) ? 1 : 2) {
     for (codec::Reader entries(file.payloads[at]); entries.ok() && !entries.Finished();) {
       std::ignore = ledger.ApplyEntry(entries.View(), {});
     }

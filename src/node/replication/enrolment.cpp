@@ -56,6 +56,12 @@ void Enrolment::Receive(NodeId from, wire::Seek seek) {
 }
 
 void Enrolment::Tick(bool may_join) {
+  if (const std::optional<Address>& holder = peers_.id_taken_by()) {
+    refusal_ = {Code::kConflict,
+                fmt::format("node {} is already running, at {}: give this one another --id, or "
+                            "stop that one",
+                            self_.id(), Escaped(FormatAddress(*holder)))};
+  }
   MeetForeigners();
   if (!feed_.InTouch()) {
     if (!unattested_) unattested_ = core::LandmarkOf(state_);
@@ -73,12 +79,17 @@ void Enrolment::Tick(bool may_join) {
   // It was declared dead though it can talk, because nobody can reach its data.
   if (node != nullptr && node->dead && feed_.shunning().Silent(self_.id())) return;
   if (node == nullptr || node->dead) {
-    const bool known = self_.id() < state_.nodes.size();
-    Propose(
-        core::Join{self_.info, known ? state_.nodes[self_.id()].info.incarnation : Incarnation{}});
+    Join();
   } else if (node->recovering && keeper_.Whole()) {
     Propose(core::Recovered{self_.receipt()});
   }
+}
+
+void Enrolment::Join() {
+  const core::NodeInfo& own = self_.info;
+  const core::Node holder = own.id < state_.nodes.size() ? state_.nodes[own.id] : core::Node();
+  if (core::IsStranger(holder, own.incarnation, own.control, own.disk)) return;
+  Propose(core::Join{own, holder.info.incarnation});
 }
 
 bool Enrolment::Dismissed() const {

@@ -51,6 +51,7 @@ class Enrolment {
   void Found();
 
   void Seek();
+  void Join();
   void CallOnStrays();
   void MeetForeigners();
   void Attest();

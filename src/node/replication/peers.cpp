@@ -46,6 +46,10 @@ class Peers::Link {
   void Check() {
     if (silence.Listen(channel.get(), kCheckPeriod) >= kLongestSilence) return OnClosed(*ear_, {});
     if (++idle_checks < kMaxIdleChecks) return SendLinkCheck(*channel);
+    HangUp();
+  }
+
+  void HangUp() {
     channel.reset();
     rival_.reset();
   }
@@ -137,7 +141,13 @@ class Peers::Link {
       rival_answered_at_ = peers_.self_.loop.Now();
     }
     failed_at.reset();
-    if (peers_.Vet(node_, answer.origin)) peers_.obstacles_.NoteOwn(std::move(answer.obstacle));
+    if (!peers_.Vet(node_, answer.origin)) return;
+    peers_.obstacles_.NoteOwn(std::move(answer.obstacle));
+    // A peer that is behind may not know that this process has joined.
+    if (answer.taken && answer.taken->as_of >= peers_.state_.index) {
+      peers_.id_taken_by_ = answer.taken->holder;
+    }
+    peers_.namesakes_.Hear(answer.from, answer.incarnation, peers_.self_.loop.Now());
   }
 
   // A rival that has closed stays, so that no other is made in this silence.
@@ -198,7 +208,7 @@ Peers::Link* Peers::Use(NodeId to) {
   }
   if (std::exchange(link.introduced_as, origin()) != origin()) {
     const wire::Introduce introduction{self_.id(), to, self_.info.control, origin(),
-                                       self_.info.cards};
+                                       self_.info.cards, self_.info.incarnation, self_.info.disk};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
   link.idle_checks = 0;
@@ -268,6 +278,34 @@ bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
   return false;
 }
 
+bool Peers::Vet(const wire::Introduce& caller) {
+  if (!Vet(caller.from, caller.origin)) return false;
+  const Instant now = self_.loop.Now();
+  if (namesakes_.Hear(caller.from, caller.incarnation, now)) ForgetStrangersAt(caller.from);
+  if (namesakes_.Judge(caller, now) == Namesakes::Verdict::kHeed) return true;
+  ForgetStrangersAt(caller.from);
+  if (caller.from != self_.id()) Use(caller.from);
+  return false;
+}
+
+wire::LinkAnswer Peers::AnswerTo(const wire::Introduce& caller) {
+  std::optional<wire::IdTaken> taken;
+  if (caller.from != kNoNode && !foreigners_.contains(caller.from) &&
+      namesakes_.Judge(caller, self_.loop.Now()) == Namesakes::Verdict::kTaken) {
+    taken = {state_.nodes[caller.from].info.control, state_.index};
+  }
+  return {origin(), obstacles_.Before(caller.from), self_.id(), self_.info.incarnation, taken};
+}
+
+// A stranger may have been heeded while the holder was silent, or be in the cluster file.
+void Peers::ForgetStrangersAt(NodeId node) {
+  Link& link = LinkTo(node);
+  if (link.learned && namesakes_.IsOfStranger(node, *link.learned)) {
+    Learn(node, state_.nodes[node].info.control, state_.nodes[node].info.cards);
+  }
+  if (namesakes_.IsOfStranger(node, link.dialled)) link.HangUp();
+}
+
 LogIndex Peers::GivenUpAt() const {
   const auto found = given_up_.find(state_.founding());
   return found != given_up_.end() ? found->second : 0;
@@ -304,6 +342,7 @@ void Peers::Tick() {
   std::erase_if(foreigners_, [&](const auto& entry) {
     return self_.loop.Now() - entry.second.heard_at > kForeignerLasts;
   });
+  namesakes_.ForgetSilent(self_.loop.Now());
   for (const auto& [node, link] : links_) {
     link->CheckWayBack();
     if (link->channel) link->Check();

@@ -10,6 +10,7 @@
 
 #include "core/records/overview.h"
 #include "node/health/obstacles.h"
+#include "node/replication/namesakes.h"
 #include "node/self.h"
 #include "wire/control_messages.h"
 
@@ -41,6 +42,12 @@ class Peers {
   [[nodiscard]] wire::Origin origin() const;
   // Whether a node of that origin may be listened to. If not, it is noted as a foreigner.
   [[nodiscard]] bool Vet(NodeId node, const wire::Origin& theirs);
+  // The same for each message of a caller, which must also have a right to its id.
+  [[nodiscard]] bool Vet(const wire::Introduce& caller);
+  // The caller is none if it has not introduced itself.
+  [[nodiscard]] wire::LinkAnswer AnswerTo(const wire::Introduce& caller);
+  // The address of another process that has this node's id and runs, if a peer has said so.
+  [[nodiscard]] const std::optional<Address>& id_taken_by() const { return id_taken_by_; }
   // The index at which a later founding has gone on without this node's, if a peer has said so.
   [[nodiscard]] LogIndex GivenUpAt() const;
   struct Foreigner {
@@ -76,6 +83,7 @@ class Peers {
   Link& LinkTo(NodeId node);
   // Null if it cannot have a connection now.
   Link* Use(NodeId to);
+  void ForgetStrangersAt(NodeId node);
   void WarnIfAlone();
   [[nodiscard]] FoundingId founding() const {
     return state_.index != 0 ? state_.founding() : of_fragments_;
@@ -89,6 +97,8 @@ class Peers {
   std::map<NodeId, std::unique_ptr<Link>> links_;
   std::set<NodeId> unreached_;
   std::map<NodeId, Foreigner> foreigners_;
+  Namesakes namesakes_{state_};
+  std::optional<Address> id_taken_by_;
   std::optional<Instant> voted_at_;
   FoundingId of_fragments_ = 0;
   GivenUpFoundings given_up_;  // Only those that this node has had.

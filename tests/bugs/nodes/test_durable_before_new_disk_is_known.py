@@ -1,33 +1,17 @@
-"""Steps are called durable before a reboot would count the disk that has replaced a lost one.
+"""A step is durable again only once a reboot would count the disk that has replaced a lost one.
 
-One host of three has lost its disk, and runs again with an empty one. As soon as `sluice status`
-calls the steps durable again, the power fails, and one other host's disk does not return.
-
-Right: those steps are read. So they are if the power fails once the status also says "protected",
-which is the control. Got: the cluster waits for the folders of two nodes, of which one is mounted
-and holds all that it should. Nothing is served, and the only way on is `recover --accept-loss`,
-which gives up every step. The gap lasts for one write of the ledger. The test widens it with slow
-syncs, and a random search hit it twice in 61 power cuts without them.
-
-Cause: a salvage counts a new disk only if its *copy* knows that to be on disk (`HasItsDisk`,
-src/core/recovery/missing_disks.cpp), which takes a second write. `Apply(OnDisk)` notes that in
-`rearranged_at`, and `protected` waits for it. But `WhyNoDiskIsSpare`, which decides on `durable`,
-asks the same question of the live state, and `Durable` (src/core/views.cpp) ignores
-`rearranged_at`.
-
-The rule: a claim about a reboot is judged by what the copies on disk know, and not by what the live
-ledger knows to be on disk.
+The power fails as soon as the status says so, and one other disk does not return. Slow syncs widen
+the gap.
 """
 
 import shutil
 
 import pytest
 
-from lab import ROOT, THREE, Lab, expect, open_bug, run, wait_until
+from lab import ROOT, THREE, Lab, expect, run, wait_until
 from lab.flash import FLASH, put_backlog, unreadable
 
 
-@open_bug("durable_before_new_disk_is_known", by_chance=True)
 def test_durable_before_new_disk_is_known(
     lab: Lab, trigger: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,27 +1,11 @@
-"""While a lost host is silent but not yet declared dead, steps that it has no part of stay durable.
+"""For `durable`, a host that is silent counts as lost, before it is declared dead."""
 
-One host of five is destroyed. For the next 5 s the status shows it as silent, and still calls the
-small steps durable that lie on other hosts. Then the power fails, and one more disk does not
-return.
-
-Right: the status calls no step durable, or those steps are read. They are if the power fails once
-the host's death is on disk, which is the control. Got: the cluster waits for two folders, and the
-only way on is `recover --accept-loss`, which gives up every step.
-
-Cause: `Surveyor::DoubtDurability` (src/node/gateway/surveyor.cpp) gives `WhyNoDiskIsSpare` the
-nodes that report trouble with their folders, and that adds the dead. One that reports nothing is in
-neither.
-
-The rule: for `durable`, as for `protected`, a node that has not answered counts as lost.
-"""
-
-from lab import Lab, expect, noise, open_bug
+from lab import Lab, expect, noise
 from lab.flash import FLASH, content, durable_steps, put_backlog
 
 SMALL = range(15, 25)
 
 
-@open_bug("durable_while_a_host_is_silent")
 def test_durable_while_a_host_is_silent(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5, *FLASH)
     cluster.start_all()

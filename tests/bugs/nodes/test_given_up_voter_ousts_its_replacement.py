@@ -1,40 +1,18 @@
-"""A voter that was given up, and wakes after its id has been reused, stays, and ousts the new node.
+"""A voter that was given up, and wakes after its id has been reused, exits and ousts nobody.
 
-Three voters hang, and the operator goes on without them. Two new nodes, on other hosts, take the
-ids 3 and 4 ("an `--id` that no running node has"). The old voters wake. Then, each time that the
-status says "protected", the leader's host is destroyed and replaced.
-
-Right: the old voters exit, and every step stays. So it is if the new nodes take fresh ids, which is
-the control. Got: old 3 and 4 never exit, and the status shows their reports now and then as
-`recovering`. At a change of leader one of them is fed the ledger, and joins in the place of the new
-node, which then exits with 0. With the leader's host that makes two, and steps that were put after
-the recovery, in no doubt, give `data_lost`. That they stay shows every time, and the loss within
-six rounds in most runs.
-
-If all three ids are reused, and the old voters were cut off, they also salvage their own ledger
-every 6 s. That ends after 64, in 7 minutes, when they have caught up with the leap that is to fence
-them.
-
-Cause: a peer is known only by its id. `ControlPort`'s handler of `Introduce` lets a node of a
-given-up founding set that id's address (`Peers::Learn`, src/node/replication/peers.cpp), while the
-survivors' answers to it go to the new node. Once it is fed, `Enrolment::Dismissed`
-(src/node/replication/enrolment.cpp) is false, since it had enrolled in another era, so it proposes
-a `Join` that replaces whichever process has the id. `CheckIdIsFree` runs only at a start.
-
-The rule: a process that learns that its founding was given up exits there and then, and no process
-joins in the place of another that answers.
+Each time that the status says "protected", the leader's host is destroyed and replaced. In the
+control the new nodes take fresh ids.
 """
 
 import time
 
-from lab import MIB, SLUICE, Lab, Network, Status, expect, noise, open_bug
+from lab import MIB, SLUICE, Lab, Network, Status, expect, noise
 
 GONE = (2, 3, 4)
 STEPS = range(4)
 ROUNDS = 6
 
 
-@open_bug("given_up_voter_ousts_its_replacement")
 def test_given_up_voter_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(3, network=network)

@@ -1,18 +1,8 @@
-"""`sluice recover --accept-loss --gone` succeeds, a power cut follows, and the nodes are awaited
-again.
-
-Two hosts of five are destroyed. The others' disks take 400 ms for a sync.
-
-Cause: `Recover::GoOnWithoutNodes` in apps/recover_command.cpp hides the nodes from its last status,
-and does not wait until their removal is on disk.
-
-Rule: a command that removes a node returns, and rewrites the file, only once a reboot cannot undo
-it.
-"""
+"""Once `sluice recover --accept-loss --gone` has succeeded, a power cut does not undo it."""
 
 import pytest
 
-from lab import ROOT, Lab, Status, expect, open_bug, run
+from lab import ROOT, Lab, Status, expect, run
 
 SURVIVORS, GONE = (0, 1, 2), (3, 4)
 
@@ -21,7 +11,6 @@ def has_only_survivors(status: Status) -> bool:
     return bool(status["quorum"]) and tuple(node["id"] for node in status["nodes"]) == SURVIVORS
 
 
-@open_bug("reboot_undoes_removal")
 def test_reboot_undoes_removal(lab: Lab, trigger: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     run("cc", "-shared", "-fPIC", ROOT / "tests/bugs/lab/stalls.c", "-o", "stalls.so").must()
     cluster = lab.nodes(5)

@@ -1,16 +1,6 @@
-"""`sluice recover` lists steps as kept that going on without the silent voters then loses.
+"""A step that `sluice recover` lists as kept can be read after `--accept-loss --gone`.
 
-Right: a step that it lists under "Steps kept" can be read after `--accept-loss --gone`. Got: some
-of those fail with `data_lost` ("the records of its puts are gone from all of nodes 0, 1, 2, 3, 4").
-The command that gives the nodes up repeats the same wrong list, after the loss.
-
-Cause: the records of a backlog's steps leave the ledger as pages, with five copies each.
-`NoteUnreachablePage` (src/node/absences.cpp) asks `FindUnreachablePage`, which goes by the ledger's
-`dead` and `removed`. Without a quorum nobody is declared dead, so the silent voters still count as
-holders, though for fragments the same function goes by who has answered (`present_`).
-
-The rule: a status judges all that a step needs, its pages like its fragments, by the nodes that
-have answered.
+The records of these steps have left the ledger, as pages that only the lost voters may hold.
 """
 
 import re
@@ -19,7 +9,7 @@ from urllib.request import ProxyHandler, build_opener
 import numpy as np
 
 import sluice
-from lab import Lab, Nodes, error_of, expect, open_bug, wait_until
+from lab import Lab, Nodes, error_of, expect, wait_until
 
 STEPS = 24
 METRICS_PORT = 9100
@@ -39,7 +29,6 @@ def listed(advice: str, heading: str) -> set[int]:
     return {step for first, last in runs for step in range(int(first), int(last or first) + 1)}
 
 
-@open_bug("recover_calls_lost_steps_kept")
 def test_recover_calls_lost_steps_kept(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(7, "--metrics-port", METRICS_PORT, "--memory", "128MiB")
     cluster.start_all()

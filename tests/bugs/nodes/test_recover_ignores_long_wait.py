@@ -1,22 +1,13 @@
-"""`sluice recover --accept-loss --gone --wait 60` gives up after 5 s if its first status is slow.
-
-Three voters of five are silent. The survivors stall for 7 s after the command has connected.
-
-Cause: `Recover::Run` in apps/recover_command.cpp gives its first status 5 s at most, and with
-`--gone` takes that failure as final.
-
-Rule: no part of a command fails for time while its `--wait` has time left.
-"""
+"""`sluice recover --accept-loss --gone` uses all of its `--wait` for a slow first status."""
 
 import subprocess
 import time
 
-from lab import SLUICE, Lab, expect, open_bug, run, wait_until
+from lab import SLUICE, Lab, expect, run, wait_until
 
 GONE, SURVIVORS = (0, 1, 2), (3, 4)
 
 
-@open_bug("recover_ignores_long_wait")
 def test_recover_ignores_long_wait(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5)
     cluster.start_all()

@@ -1,17 +1,12 @@
-"""`sluice recover` names too few steps if a survivor that has restarted answers it.
-
-Cause: apps/recover_command.cpp, Cost, goes by the status of whichever node answers. One that has
-restarted without a quorum shows an old state of the ledger, and not the copy that is salvaged.
-
-Rule: the cost is taken from the most advanced copy among all survivors, or is said to be unknown.
+"""`sluice recover` names the same lost steps, whether or not the survivor that answers has
+restarted.
 """
 
 import re
 
-from lab import Lab, expect, noise, open_bug
+from lab import Lab, expect, noise
 
 
-@open_bug("recover_understates_loss")
 def test_recover_understates_loss(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(5)
     cluster.start_all()

@@ -1,34 +1,18 @@
-"""A replaced node that starts before its network is up later ousts the live node that has its id.
+"""A host that was replaced, and boots again before its network, never ousts its replacement.
 
-Two added hosts fail, one after the other, and new hosts take their ids ("an `--id` that no running
-node has"). Later the old hosts boot again, and their nodes start a few seconds before their switch
-does. Then the leader's process is restarted, with all its data. A pause of 1 s does as well.
-
-Right: the old nodes are refused with "node 5 is already running". So they are if their network is
-up at their start, which is the control. Got: they run on beside their replacements, which the
-status then mostly calls `recovering`. At the change of leader both are fed the ledger, and join in
-the places of the live nodes, which exit with 0. Every step gives `data_lost`, though no host that
-held a part of one has failed.
-
-Cause: `CheckIdIsFree` (src/launch/succession.cpp) asks once, for 1 s, and takes no answer for
-"free". After that `Enrolment::Tick` (src/node/replication/enrolment.cpp) proposes a `Join` that
-replaces whichever process has the id, also one that the leader hears at that moment. Meanwhile the
-two share one address in their peers' tables (`Peers::Learn`, src/node/replication/peers.cpp).
-
-The rule: no process joins in the place of another that is still heard from. The one that came last
-exits, whenever it finds that out.
+The old nodes cannot ask at their start whether their ids are free. They must exit once they can,
+and a change of leader must not let them in.
 """
 
 import time
 
-from lab import MIB, Lab, Network, Status, eventually, expect, noise, open_bug
+from lab import MIB, Lab, Network, Status, eventually, expect, noise
 
 OLD = (5, 6)
 STEPS = range(4)
 ROUNDS = 3
 
 
-@open_bug("returning_host_ousts_its_replacement")
 def test_returning_host_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(5, network=network)

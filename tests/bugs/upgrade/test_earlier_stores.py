@@ -1,6 +1,7 @@
 """What earlier releases left opens whole. record_stores.py says what each store has."""
 
 import json
+import re
 import signal
 from pathlib import Path
 
@@ -43,9 +44,11 @@ def finish_and_read_all(cluster: LocalCluster, store: str) -> None:
     put(client, "ocean", 12)  # The first half is a repeat.
     read(ocean, range(12, 13))
 
-    with pytest.raises(errors.InvalidArgumentError, match=r"--name 'before-0\.6\.0'"):
+    with pytest.raises(errors.InvalidArgumentError) as refusal:
         put(client, "stalled", 0, ranks=(1,))
-    put(client, "stalled", 0, ranks=(1,), run="before-0.6.0")
+    name = r"lone-\w+" if store in ("0.6.0-stopped", "0.6.0-killed") else r"before-0\.6\.0"
+    (advised,) = re.findall(f"--name '({name})'", str(refusal.value))
+    put(client, "stalled", 0, ranks=(1,), run=advised)
     read(client.reader("stalled", "g"), range(1))
 
     rewound = client.reader("rewound", "g")

@@ -9,7 +9,12 @@ from lab import BUILD, ROOT, SLUICE, Cluster, Lab, error_of, expect, program_of,
 from lab.releases import name_in_refusals
 
 EARLIER = ["0.4.0", "0.5.0", "0.6.0"]
-NOT_LOADED = 127
+# What the loader exits with, and says.
+NOT_LOADED = {
+    "0.4.0": (127, "version SLUICE_0"),
+    "0.5.0": (127, "version SLUICE_0"),
+    "0.6.0": (1, "version `SLUICE_CXX_0.6' not found"),
+}
 CPP_MONITOR = """
 #include <sluice/client.h>
 
@@ -58,7 +63,8 @@ def test_cpp_program_of_0_4_crashes_in_status(lab: Lab, version: str) -> None:
     Path("monitor.cpp").write_text(CPP_MONITOR)
     monitor = build_against(version, ["c++", "-std=c++20"], Path("monitor.cpp"))
     ended = run(monitor, env={"LD_LIBRARY_PATH": str(BUILD / "lib")})
-    expect(ended.code == NOT_LOADED and "version SLUICE_0" in ended.err, ended)
+    code, words = NOT_LOADED[version]
+    expect(ended.code == code and words in ended.err, ended)
 
 
 @pytest.mark.parametrize("version", EARLIER)

@@ -14,7 +14,6 @@ from lab import (
     wait_until,
 )
 from lab.archives import opened
-from lab.releases import name_in_refusals
 
 
 def put_four(cluster: Cluster) -> None:
@@ -40,9 +39,8 @@ def test_upgrade_stops_running_archive(lab: Lab, version: str) -> None:
     with client.writer("s") as writer:
         for step in range(2, 5):
             writer.put(step, filled(64, 10 + step), declaration(64))
-    told = eventually(
-        lambda: f"Sluice {name_in_refusals(version)} and the node" in said.read_text()
-    )
+    refusal = f"this is {version}" if version >= "0.6.0" else "Sluice 0.5.0 or earlier and the node"
+    told = eventually(lambda: refusal in said.read_text())
     expect(told and archive.poll() != 0, said.read_text())
     archive.kill()  # That of 0.5.0 waits for other nodes.
     archive.wait()
