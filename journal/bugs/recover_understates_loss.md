@@ -6,8 +6,8 @@
 
 **Cause.** That node showed its copy on disk, while the salvage took the most advanced state.
 
-**Fix.** A restarted voter with no leader applies what [its log shows](../what-a-log-shows.md) committed, and a status without a quorum for `recover`
-comes from the node that is furthest.
+**Fix.** A restarted voter with no leader applies what [its log shows](../what-a-log-shows.md) committed. Of the three nodes that a status without a
+quorum asks, it takes the furthest. If all three have restarted and had no vote, their lists can still be short.
 
 **Test.** `test_recover_understates_loss`.
 

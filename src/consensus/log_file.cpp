@@ -110,7 +110,8 @@ bool LogFile::Save() {
   if (log_.empty() || (head_saved_ && saved_through_ == log_.last().index)) return true;
   if (condition_ == Condition::kWhole) {
     Bytes bytes;
-    AddRecord(Record{term_, witnessed_, saved_through_, {}, known_committed_}, log_.After(saved_through_), bytes);
+    AddRecord(Record{term_, witnessed_, saved_through_, {}, known_committed_},
+              log_.After(saved_through_), bytes);
     if (Status appended = place().Append(kName, bytes); !appended) {
       condition_ = Condition::kTorn;
       write_error_ = std::move(appended.error());

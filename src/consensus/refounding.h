@@ -12,9 +12,8 @@
 // back with old data. Once the whole electorate has answered, one log in every majority will do.
 //
 // If a majority of the logs is gone, a salvage (salvage.h) takes the place of steps 2 to 4. So it
-// does if the host gives up the silent voters that a recovery quorum needs, unless they are named as
-// gone, and a majority still has its logs.
-// journal/ledger-replication.md has the argument.
+// does if the host gives up the silent voters that a recovery quorum needs, unless they are named
+// as gone, and a majority still has its logs. journal/ledger-replication.md has the argument.
 #pragma once
 
 #include <optional>

@@ -128,7 +128,8 @@ Steps<ClusterStatus> Liaison::GetStatus(Tries& tries, wire::Survey survey) {
       auto asked = Ask<ClusterStatus>(tries.Left(), survey);
       Result<ClusterStatus> other = co_await asked;
       if (other) {
-        status = std::move(other);
+        // One that has restarted may show an old state, which a salvage would not go on from.
+        if (other->has_quorum || other->as_of >= status->as_of) status = std::move(other);
         break;
       }
       const bool again = co_await tries.Retry(other.error());

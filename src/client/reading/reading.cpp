@@ -296,7 +296,11 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) liaison_.met().Note(reader.stream, outcome->epoch);
   if (outcome) reader.gaps_told = outcome->gaps_told;
-  if (outcome && (is_new || outcome->epoch != resume.epoch)) reader.reads.Inherit(outcome->read);
+  if (outcome && !is_new && core::EraOf(outcome->epoch) != core::EraOf(resume.epoch)) {
+    reader.reads.GoOnAfterSalvage(outcome->read);
+  } else if (outcome && (is_new || outcome->epoch != resume.epoch)) {
+    reader.reads.Inherit(outcome->read);
+  }
   if (outcome && !reader.heard) {
     reader.NoteTold(loop_.Now());
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
@@ -481,6 +485,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
           auto seeking = Seek(tries, reader, step);
           co_return co_await seeking;
         }
+        reader->reads.Doubt(resumed->read, *answer.error().step);
         LearnOfLoss(*reader, resumed->epoch, step ? std::nullopt : answer.error().step);
       }
       if (const Error& error = answer.error(); error.code == Code::kIncomplete && error.step) {

@@ -38,12 +38,30 @@ void KnownReads::See(std::vector<Step> marks, LogIndex at) {
 
 void KnownReads::Inherit(const std::vector<Step>& read) {
   constexpr std::size_t kMostSeen = 16;  // The marks come first.
-  for (const Step step : read) Add(step);
+  for (const Step step : read) {
+    Add(step);
+    inherited_end_ = std::max(inherited_end_, step + 1);
+  }
   seen_.assign(read.begin(), read.begin() + std::min<std::ptrdiff_t>(std::ssize(read), kMostSeen));
   seen_at_ = 0;
 }
 
+void KnownReads::GoOnAfterSalvage(const std::vector<Step>& read) {
+  for (const Step step : read) {
+    if (step < inherited_end_) Add(step);
+  }
+  seen_.clear();
+  seen_at_ = 0;
+}
+
+void KnownReads::Doubt(const std::vector<Step>& read, Step first) {
+  for (const Step step : read) {
+    if (step >= first) Add(step);
+  }
+}
+
 void KnownReads::ForgetFrom(Step first) {
+  inherited_end_ = std::min(inherited_end_, first);
   std::erase_if(had_, [first](const auto& run) { return run.first >= first; });
   if (!had_.empty()) had_.back().second = std::min(had_.back().second, first - 1);
   std::erase_if(seen_, [first](Step step) { return step >= first; });

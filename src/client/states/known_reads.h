@@ -16,8 +16,14 @@ class KnownReads {
   void Add(Step step);
   // The consumer's marks, as of that entry.
   void See(std::vector<Step> marks, LogIndex at);
-  // The ledger's entries are numbered anew.
+  // What earlier readers have read, with the marks first. The ledger's entries may be numbered
+  // anew.
   void Inherit(const std::vector<Step>& read);
+  // A salvage numbers them anew, and may bring back marks that had gone. These take those of
+  // earlier readers for known, and those of steps that are in doubt. All others are compared as
+  // before.
+  void GoOnAfterSalvage(const std::vector<Step>& read);
+  void Doubt(const std::vector<Step>& read, Step first);
   void ForgetFrom(Step first);
 
   [[nodiscard]] const std::vector<Step>& seen() const { return seen_; }
@@ -29,6 +35,7 @@ class KnownReads {
 
   // First and last, sorted. Beyond many of them, it takes the lowest gaps for its own.
   std::vector<std::pair<Step, Step>> had_;
+  Step inherited_end_ = 0;
   std::vector<Step> seen_;
   LogIndex seen_at_ = 0;
   std::optional<Step> lacked_;

@@ -30,7 +30,8 @@ ContactList::ContactList(const Self& self, const core::Overview& state, io::Loop
       listed_(self.cluster.Contacts()) {}
 
 void ContactList::Review() {
-  if (!write_ || writing_ || std::exchange(reviewed_map_, state_.map_version) == state_.map_version ||
+  if (!write_ || writing_ ||
+      std::exchange(reviewed_map_, state_.map_version) == state_.map_version ||
       OutlastCoveredFault(state_, listed_)) {
     return;
   }

@@ -207,8 +207,9 @@ Peers::Link* Peers::Use(NodeId to) {
     link.Dial(*address);
   }
   if (std::exchange(link.introduced_as, origin()) != origin()) {
-    const wire::Introduce introduction{self_.id(), to, self_.info.control, origin(),
-                                       self_.info.cards, self_.info.incarnation, self_.info.disk};
+    const wire::Introduce introduction{
+        self_.id(),     to, self_.info.control, origin(), self_.info.cards, self_.info.incarnation,
+        self_.info.disk};
     link.channel->Send({Encode(wire::ControlMessage(introduction))});
   }
   link.idle_checks = 0;

@@ -1,24 +1,9 @@
-"""If another reader of the same consumer opens and releases a step that a running reader has not
-had, the latter's `Next` gets `fenced`.
-
-An analysis has read step 0, and is busy. A second program of the same group reads and releases
-steps 1 and 2, the last of that leg. All staging hosts reboot, which costs the stream nothing, and
-the next leg puts step 3. The analysis should get `fenced`, as it does if the nodes only restart. It
-gets step 3 and the stream's end, with no error at all: it has [0, 3].
-
-Cause: `Reading::Resume` (src/client/reading/reading.cpp) calls `KnownReads::Inherit` whenever the
-ledger answers with another epoch, as after a salvage. The running reader thus takes the second
-reader's marks for its own, as only a new reader should.
-
-Rule: only a reader's first call inherits. After a salvage it forgets the steps in doubt, and goes
-on comparing the marks of the others.
-"""
+"""A reader is fenced if another has taken its steps, also when all hosts reboot in between."""
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("reboot_hides_second_reader")
 def test_reboot_hides_second_reader(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect() as model, model.writer("s") as writer:

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "io/record_file.h"
 #include "sim/fakes/fake_directory.h"
 #include "sim/fakes/lone_host.h"
 
@@ -148,6 +149,20 @@ TEST_F(LogFileTest, OverflowsWhileThereIsNoRoomAndPromisesNothingWithoutAFile) {
   EXPECT_EQ(reopen().log().last(), (Position{2, 15}));
 }
 
+TEST_F(LogFileTest, SaysHowFarItIsKnownToBeCommitted) {
+  file.NoteCommitted(11);
+  EXPECT_EQ(Reopen().known_committed(), 0);
+  ASSERT_TRUE(Add(file, 2));
+  EXPECT_EQ(Reopen().known_committed(), 11);
+  file.NoteCommitted(12);
+  file.SaveCommitted();
+  EXPECT_EQ(Reopen().known_committed(), 12);
+  ASSERT_TRUE(file.Rewrite());
+  EXPECT_EQ(Reopen().known_committed(), 12);
+  ASSERT_TRUE(file.Replace({{5, 50}, {{0x10000, Role::kVoter}}, {}}, {}));
+  EXPECT_EQ(Reopen().known_committed(), 0);
+}
+
 TEST_F(LogFileTest, WritesADeletedFileAgain) {
   disk.files().clear();
   EXPECT_TRUE(Add(file, 2));
@@ -165,15 +180,27 @@ TEST_F(LogFileTest, CatchesUpAfterAFailedWrite) {
 
 // upgrade_old_release_destroys
 TEST_F(LogFileTest, OfAnEarlierFormatTakesThePresentOneBeforeItTakesAnEntry) {
+  // Those records had no mark of what is committed.
+  struct EarlierHead {
+    Term term;
+    LogIndex witnessed;
+    LogIndex after;
+    std::optional<consensus::Snapshot> snapshot;
+  };
+  contents().resize(3 * sizeof(std::uint64_t));
+  const std::size_t start = io::BeginRecord(contents());
+  EncodeWithEntries(EarlierHead{2, 0, kBase.index, file.SnapshotAt(kBase.index)},
+                    file.log().After(kBase.index), contents());
+  io::EndRecord(start, contents());
   SetVersion(3);
   LogFile opened = Reopen();
   ASSERT_TRUE(Add(opened, 3));
-  EXPECT_EQ(contents()[8], std::byte{5});
+  EXPECT_EQ(contents()[8], std::byte{6});
   EXPECT_EQ(Reopen().log().last(), (Position{3, 13}));
 }
 
 TEST_F(LogFileTest, RefusesALaterFormat) {
-  SetVersion(6);
+  SetVersion(7);
   const Status loaded = LogFile(disk, *this).Load();
   ASSERT_FALSE(loaded);
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("later release"));
