@@ -66,7 +66,7 @@ std::set<fs::path> Escapes(const netcdf::Settings& settings, fs::file_time_type 
 LaunchReport ReportOn(const netcdf::LaunchFolder& folder, const netcdf::Settings& settings,
                       fs::file_time_type began, bool has_succeeded) {
   using Weight = netcdf::Remark::Weight;
-  Result<netcdf::LaunchFolder::Outcome> outcome = folder.ReadOutcome();
+  Result<netcdf::LaunchFolder::Outcome> outcome = folder.End();
   if (!outcome) return {{outcome.error().message}, true, true};
   std::vector<netcdf::Remark>& remarks = outcome->remarks;
   std::ranges::stable_sort(remarks, std::greater(), &netcdf::Remark::weight);

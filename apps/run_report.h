@@ -11,7 +11,7 @@ struct LaunchReport {
   bool has_failed = false;  // That, or the launch did not go through Sluice as it was meant to.
 };
 
-// Files that were last written before `began` are no concern of it.
+// Ends the launch. Files that were last written before `began` are no concern of it.
 [[nodiscard]] LaunchReport ReportOn(const netcdf::LaunchFolder& folder,
                                     const netcdf::Settings& settings,
                                     std::filesystem::file_time_type began, bool has_succeeded);

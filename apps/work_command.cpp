@@ -6,8 +6,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -39,7 +42,37 @@ std::vector<std::string> EnvironmentWith(const std::map<std::string, std::string
   return all;
 }
 
-// Gives its wait status, or none if it was killed at the limit, with all that it has started.
+std::set<pid_t> ChildrenOfWorker() {
+  std::set<pid_t> children;
+  std::error_code error;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task", error)) {
+    std::ifstream list(thread.path() / "children");
+    for (pid_t child = 0; list >> child;) children.insert(child);
+  }
+  return children;
+}
+
+// Makes this process the parent of whatever a command leaves behind, even in another process group.
+// Gives what earlier commands have left running.
+std::set<pid_t> AdoptOrphans() {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  while (::waitpid(-1, nullptr, WNOHANG) > 0) {
+  }
+  return ChildrenOfWorker();
+}
+
+// Each one's death hands over its own children.
+void KillOrphans(std::set<pid_t> spared) {
+  for (bool has_killed = true; std::exchange(has_killed, false);) {
+    for (const pid_t orphan : ChildrenOfWorker()) {
+      if (!spared.insert(orphan).second || ::kill(orphan, SIGKILL) != 0) continue;
+      ::waitpid(orphan, nullptr, 0);
+      has_killed = true;
+    }
+  }
+}
+
+// Gives its wait status, or none if it was killed at the limit, with its process group.
 Result<std::optional<int>> Await(pid_t child, std::optional<Timeout> limit) {
   const auto began = std::chrono::steady_clock::now();
   bool told = false;
@@ -71,6 +104,7 @@ Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> en
                    std::optional<Timeout> limit) {
   const std::vector<char*> arguments = PointersTo(command);
   const std::vector<char*> variables = PointersTo(environment);
+  const std::set<pid_t> earlier = limit ? AdoptOrphans() : std::set<pid_t>();
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return Fail(Code::kSystem, "cannot start a process for {}", Quoted(command[0]));
@@ -83,6 +117,7 @@ Status RunToItsEnd(std::vector<std::string> command, std::vector<std::string> en
   }
   const Result<std::optional<int>> awaited = Await(child, limit);
   if (!awaited) return Fail(awaited.error());
+  if (!*awaited) KillOrphans(earlier);
   // It may have exited with 0 because it was told to stop.
   if (launch::Interrupted()) return Fail(Code::kCancelled, "{} was stopped", Quoted(command[0]));
   if (!*awaited) return Fail(Code::kNotYet, "{} passed the time limit", Quoted(command[0]));

@@ -49,6 +49,20 @@ bool IsAboutFormat(int status) {
                             status) > 0;
 }
 
+// Only this opening's clean close removes it. No archive would get a record of a launch that is over.
+Status LeaveMark(const Opening& opening) {
+  if (opening.place.access() == Place::Access::kRead) return {};
+  opening.place.TellOfOpening(
+      Remark::Weight::kFailure,
+      "was open when its program ended, so what came after its last sync may be missing");
+  Status own;
+  if ((!opening.team || opening.team->rank() == 0) && opening.place.process().folder().HasEnded()) {
+    own = Fail(Code::kConflict,
+               "its launch has ended. Let the command of `sluice run` wait for the programs that it starts");
+  }
+  return opening.team ? opening.team->Agree(own) : own;
+}
+
 int Divert(const sluice_netcdf_call& call, Place place) {
   Opening opening{call, call.mode, std::move(place)};
   if (call.route == kSluiceNetcdfAlone) {
@@ -59,14 +73,15 @@ int Divert(const sluice_netcdf_call& call, Place place) {
     opening.team = std::move(*team);
   }
   if (const int status = ObstacleTo(opening); status != NC_NOERR) return status;
-  if (const Status ready = opening.place.Prepare(opening.team.get()); !ready) {
-    return Failed(opening.place, ready.error());
-  }
+  const Status ready =
+      opening.place.Prepare(opening.team.get()).and_then([&] { return LeaveMark(opening); });
+  if (!ready) return Failed(opening.place, ready.error());
   const Place begun = opening.place;
   const int status =
       (call.route == kSluiceNetcdfPnetcdf ? DivertPnetcdf : DivertNetcdf)(std::move(opening));
-  if (status != NC_NOERR && !IsAboutFormat(status))
-    begun.TellOfFailure("opening", "could not be opened");
+  if (status == NC_NOERR) return status;
+  if (!IsAboutFormat(status)) begun.TellOfFailure("opening", "could not be opened");
+  begun.TellOfOpening(Remark::Weight::kNone);
   return status;
 }
 

@@ -488,7 +488,7 @@ int DivertNetcdf(Opening opening) {
   const Library& real = **registered;
   const std::string path = opening.place.stub().path;
   // netCDF would take a view's name for a URL.
-  const std::string opening_name = opening.place.view() != nullptr ? "view.nc" : path;
+  const std::string opening_name = opening.place.view() != nullptr ? "view.nc" : call.path;
   int real_id = -1;
   if (const int status = OpenSkeleton(real, opening, real_id); status != NC_NOERR) return status;
   std::unique_ptr<Diverted>& arriving = TheFormat().arriving;

@@ -48,11 +48,7 @@ Status File::Begin() {
             open.is_hollow = open.is_hollow && !shares_;
             return Agreed(NoteUnsent(open));
           });
-  if (!begun) return Break(begun.error());
-  place_.TellOfOpening(
-      Weight::kFailure,
-      "was open when its program ended, so what came after its last sync may be missing");
-  return {};
+  return begun ? begun : Break(begun.error());
 }
 
 Status File::Resume() {

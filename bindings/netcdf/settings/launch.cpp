@@ -19,6 +19,7 @@ namespace {
 constexpr std::string_view kSettings = "settings";
 constexpr std::string_view kStreams = "streams";
 constexpr std::string_view kRemarks = "remarks";
+constexpr std::string_view kRunning = "running";
 constexpr std::string_view kMarks = "marks";
 // It lies among the marks, since NFS may remember a name but lists a folder afresh.
 constexpr std::string_view kSound = "sound";
@@ -42,7 +43,7 @@ const Rule* Settings::RuleFor(const fs::path& absolute) const {
 }
 
 Status LaunchFolder::Create(const Settings& settings) const {
-  for (const fs::path& folder : {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks}) {
+  for (const fs::path& folder : {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks, path_ / kRunning}) {
     if (::mkdir(folder.c_str(), S_IRWXU) != 0)
       return Fail(wire::FileError("create", folder, errno));
   }
@@ -92,6 +93,7 @@ Result<std::vector<Announcement>> LaunchFolder::TakeAnnouncements() const {
 }
 
 Status LaunchFolder::Tell(const std::string& process, const Remark& remark) const {
+  if (HasEnded()) return {};
   const fs::path mark = path_ / kMarks / FileNameFor(process + remark.topic);
   if (remark.weight == Remark::Weight::kFailure) {
     Status marked = WriteItems(mark, std::vector{remark}, Writing::kAppend);
@@ -111,7 +113,14 @@ void LaunchFolder::Spoil() const {
   fs::remove(path_ / kMarks / kSound, ignored);
 }
 
-Result<LaunchFolder::Outcome> LaunchFolder::ReadOutcome() const {
+// NFS may remember a name, but asks afresh about what is opened.
+bool LaunchFolder::HasEnded() const {
+  const io::Descriptor running(::open((path_ / kRunning).c_str(), O_RDONLY | O_CLOEXEC));
+  return !running && (errno == ENOENT || errno == ESTALE);
+}
+
+Result<LaunchFolder::Outcome> LaunchFolder::End() const {
+  if (::rmdir((path_ / kRunning).c_str()) != 0) return Fail(wire::FileError("remove", path_ / kRunning, errno));
   auto paths = CheckOwn(path_).and_then([&] { return FinishedFilesIn(path_ / kMarks); });
   const auto remarks = FinishedFilesIn(path_ / kRemarks);
   if (!paths || !remarks) return Fail(!paths ? paths.error() : remarks.error());

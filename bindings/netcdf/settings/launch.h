@@ -77,7 +77,10 @@ class LaunchFolder {
   [[nodiscard]] Status Tell(const std::string& process, const Remark& remark) const;
   // Nothing takes that back.
   void Spoil() const;
-  [[nodiscard]] Result<Outcome> ReadOutcome() const;
+  // It ends the launch first. So a process that leaves its mark and then asks HasEnded is either
+  // seen here, or told so.
+  [[nodiscard]] Result<Outcome> End() const;
+  [[nodiscard]] bool HasEnded() const;
 
  private:
   fs::path path_;
