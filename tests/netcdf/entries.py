@@ -1,7 +1,7 @@
 """Calls entries of netCDF by their prototypes, each on a file of its own.
 
-entries.py LIBRARY MODE STATE reads {name: parameters} as JSON. For each it prints the name, and then
-what the call has answered and written. STATE is `defining`, `writing`, or `reading` of one file.
+entries.py LIBRARY MODE STATE reads {name: parameters} as JSON. For each it prints the name, and
+then what the call has answered and written. STATE is `defining`, `writing` or `reading`.
 """
 
 import ctypes

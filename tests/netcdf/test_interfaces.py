@@ -1,4 +1,4 @@
-"""The layer serves all that netCDF's Fortran and C++ libraries import, and copies no wrong number."""
+"""The layer serves all that netCDF's Fortran and C++ libraries import, and copies numbers right."""
 
 import functools
 import json
@@ -128,7 +128,9 @@ def assert_declared(header: str, numbers: dict[str, int], *compiler: object) -> 
     run(*compiler, "-fsyntax-only", "claims.c")
 
 
-@pytest.mark.parametrize("compiler", [["mpicc.mpich"], ["cc", f"-I{MPICH}/include"]], ids=["4.0", "4"])
+@pytest.mark.parametrize(
+    "compiler", [["mpicc.mpich"], ["cc", f"-I{MPICH}/include"]], ids=["4.0", "4"]
+)
 def test_mpichs_handles(compiler: list[str]) -> None:
     if compiler[0] == "cc" and not MPICH.exists():
         pytest.skip("needs a later MPICH 4")

@@ -49,7 +49,8 @@ bool IsAboutFormat(int status) {
                             status) > 0;
 }
 
-// Only this opening's clean close removes it. No archive would get a record of a launch that is over.
+// Only this opening's clean close removes it. No archive would get a record of a launch that is
+// over.
 Status LeaveMark(const Opening& opening) {
   if (opening.place.access() == Place::Access::kRead) return {};
   opening.place.TellOfOpening(
@@ -58,7 +59,8 @@ Status LeaveMark(const Opening& opening) {
   Status own;
   if ((!opening.team || opening.team->rank() == 0) && opening.place.process().folder().HasEnded()) {
     own = Fail(Code::kConflict,
-               "its launch has ended. Let the command of `sluice run` wait for the programs that it starts");
+               "its launch has ended. Let the command of `sluice run` wait for the programs that "
+               "it starts");
   }
   return opening.team ? opening.team->Agree(own) : own;
 }

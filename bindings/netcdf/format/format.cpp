@@ -47,7 +47,10 @@ Format& TheFormat() {
   return format;
 }
 
-template <class Body>
+// A forked child's call on its parent's file is refused. Even a question may be part of a write.
+enum class InChild { kFailsLaunch, kLosesNothing };
+
+template <InChild kInChild = InChild::kFailsLaunch, class Body>
 int With(int id, Body body) {
   const std::scoped_lock lock(Turn());
   const auto found = TheFormat().files.find(id);
@@ -55,8 +58,8 @@ int With(int id, Body body) {
   Diverted& open = *found->second;
   try {
     if (open.file.place().process().IsThis()) return body(open);
-    return open.Answer(
-        Fail(Code::kInvalidArgument, "it was opened before this process was forked"));
+    const Error error{Code::kInvalidArgument, "it was opened before this process was forked"};
+    return kInChild == InChild::kFailsLaunch ? open.Refuse(error) : open.Answer(Fail(error));
   } catch (const std::bad_alloc&) {
     open.file.place().TellOfFailure("memory", "ran out of memory");
     return NC_ENOMEM;
@@ -64,9 +67,9 @@ int With(int id, Body body) {
 }
 
 // A signal's handler may call in the middle of a write, when its record only seems to be whole.
-template <class Body>
+template <InChild kInChild = InChild::kFailsLaunch, class Body>
 int Changing(int id, Body body) {
-  return With(id, [&](Diverted& open) {
+  return With<kInChild>(id, [&](Diverted& open) {
     if (std::exchange(open.is_changing, true)) {
       return open.Refuse(Error{Code::kConflict, "a signal has interrupted another call on it"});
     }
@@ -327,7 +330,7 @@ int Arrive(int id) {
 }
 
 int Sync(int id) {
-  return Changing(id, [&](Diverted& open) {
+  return Changing<InChild::kLosesNothing>(id, [&](Diverted& open) {
     if (const int status = EnterDataMode(open); status != NC_NOERR) return status;
     const int status = open.Answer(open.file.Sync());
     return status == NC_NOERR && open.IsKept() ? open.real.calls().sync(open.real.id()) : status;
@@ -336,7 +339,7 @@ int Sync(int id) {
 
 int Close(int id, void* /*memory*/) {
   const bool may_be_failing = ThreadMayBeFailing();
-  return Changing(id, [&](Diverted& open) {
+  return Changing<InChild::kLosesNothing>(id, [&](Diverted& open) {
     int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
     if (status == NC_NOERR || status == NC_ENOTINDEFINE)
       status = open.Answer(open.file.Close(may_be_failing));
@@ -348,7 +351,7 @@ int Close(int id, void* /*memory*/) {
 }
 
 int Abort(int id) {
-  return With(id, [&](Diverted& open) {
+  return With<InChild::kLosesNothing>(id, [&](Diverted& open) {
     open.file.Abandon();
     const int status = TheFormat().library->abort(open.real.id());
     // That deletes a new file which is still being defined.

@@ -43,7 +43,8 @@ const Rule* Settings::RuleFor(const fs::path& absolute) const {
 }
 
 Status LaunchFolder::Create(const Settings& settings) const {
-  for (const fs::path& folder : {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks, path_ / kRunning}) {
+  for (const fs::path& folder :
+       {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks, path_ / kRunning}) {
     if (::mkdir(folder.c_str(), S_IRWXU) != 0)
       return Fail(wire::FileError("create", folder, errno));
   }
@@ -120,7 +121,8 @@ bool LaunchFolder::HasEnded() const {
 }
 
 Result<LaunchFolder::Outcome> LaunchFolder::End() const {
-  if (::rmdir((path_ / kRunning).c_str()) != 0) return Fail(wire::FileError("remove", path_ / kRunning, errno));
+  if (::rmdir((path_ / kRunning).c_str()) != 0)
+    return Fail(wire::FileError("remove", path_ / kRunning, errno));
   auto paths = CheckOwn(path_).and_then([&] { return FinishedFilesIn(path_ / kMarks); });
   const auto remarks = FinishedFilesIn(path_ / kRemarks);
   if (!paths || !remarks) return Fail(!paths ? paths.error() : remarks.error());

@@ -35,7 +35,9 @@ def test_time_limit_spares_what_an_earlier_step_left(lab: Lab) -> None:
     cluster.put(1, b"x")
     cluster.sluice("close", "s").must()
 
-    script = f"sleep 600 >{os.devnull} 2>&1 & echo $! >$SLUICE_STEP.pid; [ $SLUICE_STEP = 0 ] || wait"
+    script = (
+        f"sleep 600 >{os.devnull} 2>&1 & echo $! >$SLUICE_STEP.pid; [ $SLUICE_STEP = 0 ] || wait"
+    )
     cluster.sluice("work", "s", "plots", "--time-limit", "3s", "--", "sh", "-c", script)
     ended = [has_ended(int(Path(f"{step}.pid").read_text())) for step in (0, 1)]
     expect(ended == [False, True], ended)
