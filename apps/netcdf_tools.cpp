@@ -56,7 +56,8 @@ Result<std::unique_ptr<LayerSession>> LayerSession::Begin(const netcdf::Settings
   const auto begin_in = [&](const fs::path& parent) {
     session.reset(
         new LayerSession(parent / ("launch-" + settings.launch), *preloads, settings.patience));
-    return session->folder_.Create(settings);
+    return session->folder_.Create(settings).map(
+        [&](io::Descriptor running) { session->running_ = std::move(running); });
   };
   // Another launch may take the folder, or remove it as it ends, between any two of these calls.
   constexpr int kTries = 10;
@@ -100,8 +101,17 @@ Status LayerSession::HandOver(const Client& client, const std::string& stream, S
   return {};
 }
 
+void LayerSession::AppearIn(const fs::path& own_folder) {
+  const fs::path link = own_folder / folder_.path().filename();
+  std::error_code shows_nothing;
+  if (link != folder_.path() && links_.insert(link).second)
+    fs::create_directory_symlink(folder_.path(), link, shows_nothing);
+}
+
 LayerSession::~LayerSession() {
+  running_ = {};  // NFS would keep its folder.
   std::error_code ignored;
+  for (const fs::path& link : links_) fs::remove(link, ignored);
   fs::remove_all(folder_.path(), ignored);
   const fs::path parent = folder_.path().parent_path();
   if (netcdf::IsNamedAsOwnFolder(parent)) fs::remove(parent, ignored);  // If it is empty.
@@ -142,10 +152,12 @@ Status LayerSession::CheckWereRead(const std::string& program) const {
       return Fail(Code::kSystem, "{} exited with 0, but a read of {} had failed", Quoted(program),
                   Quoted(name));
     }
-    return Fail(Code::kSystem,
-                "{} exited with 0, but did not open the file of {} through a shared netCDF library "
-                "(that file has no values of its own: to keep them, copy it with nccopy)",
-                Quoted(program), Quoted(name));
+    return Fail(
+        Code::kSystem,
+        "{} exited with 0, but the file of {} was {} (that file has no values of its own: "
+        "to keep them, copy it with nccopy)",
+        Quoted(program), Quoted(name),
+        state == State::kCopied ? "copied or moved" : "not opened through a shared netCDF library");
   }
   return {};
 }

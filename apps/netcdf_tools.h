@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "command.h"
 #include "settings/launch.h"
@@ -22,6 +23,8 @@ class LayerSession {
   ~LayerSession();
 
   [[nodiscard]] const netcdf::LaunchFolder& folder() const { return folder_; }
+  // Lets the launches that began elsewhere find this one, by a link.
+  void AppearIn(const std::filesystem::path& own_folder);
   // What a program needs in its environment.
   [[nodiscard]] std::map<std::string, std::string> Variables() const;
   // Gives the path of a file that stands for those rows. Each needs a `number` of its own.
@@ -39,6 +42,8 @@ class LayerSession {
       : folder_(std::move(folder)), preloads_(std::move(preloads)), patience_(patience) {}
 
   netcdf::LaunchFolder folder_;
+  io::Descriptor running_;
+  std::set<std::filesystem::path> links_;
   std::string preloads_;
   Timeout patience_;
   std::size_t handed_over_ = 0;

@@ -1,10 +1,12 @@
 #include "run_netcdf.h"
 
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "connection.h"
 #include "dataset/cluster_name.h"
+#include "launch/data_folder.h"
 #include "launch/interrupt.h"
 #include "netcdf_tools.h"
 #include "run_archives.h"
@@ -93,11 +95,8 @@ CommandEnd AwaitCommand(Child& command, const std::function<void()>& meanwhile) 
 // Follows the streams that the command writes, and ends them after it.
 class Attendant {
  public:
-  Attendant(const Client& client, const netcdf::Settings& settings, netcdf::LaunchFolder folder)
-      : client_(client),
-        settings_(settings),
-        folder_(std::move(folder)),
-        archives_(client, settings) {}
+  Attendant(const Client& client, const netcdf::Settings& settings, LayerSession& session)
+      : client_(client), settings_(settings), session_(session), archives_(client, settings) {}
 
   [[nodiscard]] int Attend(Child& command) {
     const CommandEnd end = AwaitCommand(command, [&] {
@@ -119,19 +118,40 @@ class Attendant {
 
  private:
   [[nodiscard]] Status LookForStreams() {
-    return folder_.TakeAnnouncements().map([&](const std::vector<netcdf::Announcement>& all) {
-      for (const auto& [name, archive] : all) {
-        if (!streams_.insert(name).second) continue;
-        const bool has_archive = !settings_.archives.empty();
-        const fs::path store = fs::path(settings_.archives) / archive;
-        Say(fmt::format("sluice: writing the stream {}{}", Quoted(name),
-                        has_archive ? ", for " + Quoted(store.native()) : ""));
-        if (has_archive) archives_.Add(name, store);
-      }
-    });
+    return session_.folder().TakeAnnouncements().map(
+        [&](const std::vector<netcdf::Announcement>& all) {
+          for (const netcdf::Announcement& each : all) {
+            if (each.puts) Adopt(each);
+            if (!streams_.contains(each.stream)) only_opened_.emplace(each.stream, each);
+          }
+        });
   }
 
-  [[nodiscard]] Status EndStreams() const {
+  void Adopt(const netcdf::Announcement& announced) {
+    if (!streams_.insert(announced.stream).second) return;
+    session_.AppearIn(announced.notes_folder);
+    const bool has_archive = !settings_.archives.empty();
+    const fs::path store = fs::path(settings_.archives) / announced.archive;
+    Say(fmt::format("sluice: writing the stream {}{}", Quoted(announced.stream),
+                    has_archive ? ", for " + Quoted(store.native()) : ""));
+    if (has_archive) archives_.Add(announced.stream, store);
+  }
+
+  // A restart may have no further record. But a script may also look at a running model's file.
+  void AdoptWhatWasOnlyOpened() {
+    for (const auto& [stream, announced] : only_opened_) {
+      const auto writes = [&, &stream = stream](const fs::path& other) {
+        return netcdf::LaunchFolder(other).IsWriting(stream);
+      };
+      if (streams_.contains(stream)) continue;
+      if (std::ranges::none_of(launch::EntriesStartingWith(announced.notes_folder, "launch-"),
+                               writes))
+        Adopt(announced);
+    }
+  }
+
+  [[nodiscard]] Status EndStreams() {
+    AdoptWhatWasOnlyOpened();
     Status status = CheckTiles();
     for (auto name = streams_.begin(); status && name != streams_.end(); ++name) {
       status = client_.CloseStream(*name, settings_.patience);
@@ -154,9 +174,10 @@ class Attendant {
 
   const Client& client_;
   const netcdf::Settings& settings_;
-  netcdf::LaunchFolder folder_;
+  LayerSession& session_;
   LaunchArchives archives_;
   std::set<std::string> streams_;
+  std::map<std::string, netcdf::Announcement> only_opened_;
   bool was_told_to_stop_ = false;
 };
 
@@ -288,7 +309,7 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
 
   Result<Child> child = StartWithLayer(**session, *settings, command, *client);
   if (!child) return Report(Fail(child.error()));
-  Attendant attendant(*client, *settings, folder);
+  Attendant attendant(*client, *settings, **session);
   const int exit_code = attendant.Attend(*child);
   const LaunchReport report = ReportOn(folder, *settings, began, exit_code == kDone);
   const bool is_saved = attendant.Finish(exit_code == kDone && !report.cut_short);

@@ -25,6 +25,6 @@ target_link_options(sluice_netcdf_layer PRIVATE LINKER:--version-script=${export
 set_target_properties(sluice_netcdf_layer PROPERTIES PREFIX "" OUTPUT_NAME netcdf_layer LINK_DEPENDS ${exports}
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/sluice)
 
-add_library(sluice_netcdf SHARED preload.c)
+add_library(sluice_netcdf SHARED preload.c preload_copies.c)
 target_link_libraries(sluice_netcdf PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
 add_dependencies(sluice_netcdf sluice_netcdf_layer)

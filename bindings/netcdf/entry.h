@@ -5,7 +5,16 @@
 #include <stdbool.h>
 #include <stdint.h>
 
-enum sluice_netcdf_route { kSluiceNetcdfAlone, kSluiceNetcdfParallel, kSluiceNetcdfPnetcdf };
+// The last is no call of netCDF: a program takes a view's bytes for those of a real file.
+enum sluice_netcdf_route {
+  kSluiceNetcdfAlone,
+  kSluiceNetcdfParallel,
+  kSluiceNetcdfPnetcdf,
+  kSluiceNetcdfCopy,
+};
+
+// A view's file ends with this, further on than any program reads to learn a file's format.
+#define SLUICE_VIEW_END "\n\001SLV no values\001\n"
 
 struct sluice_netcdf_call {
   enum sluice_netcdf_route route;

@@ -4,6 +4,8 @@
 // It is not linked to netCDF. One build then serves every release, and one that Python has loaded
 // for a module alone.
 #define _GNU_SOURCE
+#include "preload.h"
+
 #include <dlfcn.h>
 #include <link.h>
 #include <pthread.h>
@@ -69,6 +71,13 @@ static int Offer(void* real, struct sluice_netcdf_call call) {
   const int status = enter(&call);
   busy_with = NULL;
   return status;
+}
+
+bool TellOfCopy(int file) {
+  char path[32];
+  snprintf(path, sizeof path, "/proc/self/fd/%d", file);
+  const struct sluice_netcdf_call call = {.route = kSluiceNetcdfCopy, .path = path};
+  return Offer((void*)&snprintf, call) != kSluiceNetcdfNotOurs;
 }
 
 // clang-format off

@@ -116,7 +116,14 @@ void TellOfRealFile(const Process& process, const fs::path& path) {
   process.Tell({stamp + path.native(), path, rule->pattern, Remark::Weight::kRealFile, stamp});
 }
 
+int RefuseCopy(const char* path) {
+  if (!NoteCopyOfView(path)) return kSluiceNetcdfNotOurs;
+  Say("this file has no values of its own, so its bytes cannot be copied. Copy it with nccopy");
+  return NC_EIO;
+}
+
 int Enter(const sluice_netcdf_call& call) {
+  if (call.route == kSluiceNetcdfCopy) return RefuseCopy(call.path);
   if (call.route == kSluiceNetcdfAlone && (call.mode & (NC_DISKLESS | NC_INMEMORY)) != 0 &&
       (call.mode & NC_PERSIST) == 0) {
     return kSluiceNetcdfNotOurs;

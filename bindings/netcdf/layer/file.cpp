@@ -476,6 +476,7 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
     const Result<Step> begun = outlet_->Begin({note, step, overwrites, place_.ArchiveFor(tile_),
                                                shares_ && shares_->keeps_all() ? nullptr : team()});
     if (!begun) return Fail(begun.error());
+    if (Status told = Agreed(place_.Announce(tile_, true)); !told) return told;
     first_step_ = *begun - next_;
     has_begun_ = true;
     given_ = 0;

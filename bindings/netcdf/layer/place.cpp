@@ -231,12 +231,15 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
   }
   return process_->CheckSomeoneReads({&stub_.stream, 1})
       .and_then([&] { return is_new ? WriteStub() : Status(); })
-      .and_then([&] {
-        return process_->folder().Announce({stub_.stream, ArchiveFor(tile)});
-      })
+      .and_then([&] { return Announce(tile, false); })
       .and_then([&] {
         return process_->OutletFor(stub_.stream, stub_.notes_folder, tile.number, tile.count);
       });
+}
+
+Status Place::Announce(const Tile& tile, bool puts) const {
+  if (rank_ > 0) return {};
+  return process_->folder().Announce({stub_.stream, ArchiveFor(tile), stub_.notes_folder, puts});
 }
 
 void Place::Tell(std::string_view topic, Remark::Weight weight, std::string text) const {

@@ -68,6 +68,8 @@ class Place {
   // Once the skeleton is.
   void NoteClosed() const;
 
+  // Tells the launch of its stream: as it is opened, and again before its first put.
+  [[nodiscard]] Status Announce(const Tile& tile, bool puts) const;
   // For the end of the launch. `text` follows the file's name. Rank 0 tells for its team.
   void Tell(std::string_view topic, Remark::Weight weight, std::string text = {}) const;
   // The same for the mark of this opening, which no other opening of the file removes.

@@ -1,6 +1,7 @@
 #include "settings/launch.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,6 +19,7 @@ namespace {
 
 constexpr std::string_view kSettings = "settings";
 constexpr std::string_view kStreams = "streams";
+constexpr std::string_view kTaken = "taken";  // Announcements of puts, once they have been read.
 constexpr std::string_view kRemarks = "remarks";
 constexpr std::string_view kRunning = "running";
 constexpr std::string_view kMarks = "marks";
@@ -34,6 +36,10 @@ Result<std::vector<fs::path>> FinishedFilesIn(const fs::path& folder) {
   return paths;
 }
 
+std::string NameOfAnnouncement(const std::string& stream, bool puts) {
+  return FileNameFor(stream) + (puts ? ".puts" : "");
+}
+
 }  // namespace
 
 const Rule* Settings::RuleFor(const fs::path& absolute) const {
@@ -42,15 +48,19 @@ const Rule* Settings::RuleFor(const fs::path& absolute) const {
   return found == rules.end() ? nullptr : &*found;
 }
 
-Status LaunchFolder::Create(const Settings& settings) const {
+Result<io::Descriptor> LaunchFolder::Create(const Settings& settings) const {
   for (const fs::path& folder :
-       {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks, path_ / kRunning}) {
+       {path_, path_ / kStreams, path_ / kRemarks, path_ / kMarks, path_ / kTaken}) {
     if (::mkdir(folder.c_str(), S_IRWXU) != 0)
       return Fail(wire::FileError("create", folder, errno));
   }
-  return WriteBytes(path_ / kMarks / kSound, {}, Writing::kAppend).and_then([&] {
-    return WriteItems(path_ / kSettings, std::vector{settings}, Writing::kReplace);
-  });
+  io::Descriptor running(::open((path_ / kRunning).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!running) return Fail(wire::FileError("create", path_ / kRunning, errno));
+  ::flock(running.get(), LOCK_EX | LOCK_NB);  // Some file systems have no locks.
+  return WriteBytes(path_ / kMarks / kSound, {}, Writing::kAppend)
+      .and_then(
+          [&] { return WriteItems(path_ / kSettings, std::vector{settings}, Writing::kReplace); })
+      .map([&] { return std::move(running); });
 }
 
 // Whoever can rename a folder above it could put in another at any moment, so the settings' owner
@@ -75,8 +85,8 @@ Result<Settings> LaunchFolder::ReadSettings() const {
 }
 
 Status LaunchFolder::Announce(const Announcement& announcement) const {
-  return WriteItems(path_ / kStreams / FileNameFor(announcement.stream), std::vector{announcement},
-                    Writing::kReplace);
+  return WriteItems(path_ / kStreams / NameOfAnnouncement(announcement.stream, announcement.puts),
+                    std::vector{announcement}, Writing::kReplace);
 }
 
 Result<std::vector<Announcement>> LaunchFolder::TakeAnnouncements() const {
@@ -89,8 +99,20 @@ Result<std::vector<Announcement>> LaunchFolder::TakeAnnouncements() const {
     all.insert(all.end(), read->begin(), read->end());
   }
   std::error_code ignored;
-  for (const fs::path& path : *paths) fs::remove(path, ignored);
+  for (const fs::path& path : *paths) {
+    if (path.has_extension()) fs::rename(path, path_ / kTaken / path.filename(), ignored);
+    if (!path.has_extension() || ignored) fs::remove(path, ignored);
+  }
   return all;
+}
+
+bool LaunchFolder::IsWriting(const std::string& stream) const {
+  const io::Descriptor running(::open((path_ / kRunning).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!running || ::flock(running.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK)
+    return false;
+  const std::string name = NameOfAnnouncement(stream, true);
+  std::error_code error;
+  return fs::exists(path_ / kStreams / name, error) || fs::exists(path_ / kTaken / name, error);
 }
 
 Status LaunchFolder::Tell(const std::string& process, const Remark& remark) const {
@@ -121,7 +143,7 @@ bool LaunchFolder::HasEnded() const {
 }
 
 Result<LaunchFolder::Outcome> LaunchFolder::End() const {
-  if (::rmdir((path_ / kRunning).c_str()) != 0)
+  if (::unlink((path_ / kRunning).c_str()) != 0)
     return Fail(wire::FileError("remove", path_ / kRunning, errno));
   auto paths = CheckOwn(path_).and_then([&] { return FinishedFilesIn(path_ / kMarks); });
   const auto remarks = FinishedFilesIn(path_ / kRemarks);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "io/descriptor.h"
 #include "settings/rules.h"
 #include "sluice/model.h"
 
@@ -36,6 +37,8 @@ struct Settings {
 struct Announcement {
   std::string stream;
   std::string archive;  // Its store's path within the folder of archives.
+  std::string notes_folder{};
+  bool puts = false;  // Otherwise the program may only look at the file.
 };
 
 // What the user is to hear of a file when the launch has ended. It replaces the last of its topic
@@ -64,13 +67,16 @@ class LaunchFolder {
 
   [[nodiscard]] const fs::path& path() const { return path_; }
 
-  // For this account alone.
-  [[nodiscard]] Status Create(const Settings& settings) const;
+  // For this account alone. While what it gives is open, other launches see that this one runs.
+  [[nodiscard]] Result<io::Descriptor> Create(const Settings& settings) const;
   [[nodiscard]] Result<Settings> ReadSettings() const;
 
   [[nodiscard]] Status Announce(const Announcement& announcement) const;
   // Gives each once, unless it is announced again.
   [[nodiscard]] Result<std::vector<Announcement>> TakeAnnouncements() const;
+
+  // For another launch's folder. One that was killed has left it behind, and writes nothing.
+  [[nodiscard]] bool IsWriting(const std::string& stream) const;
 
   // `process` is a name that no other process has. A failure is a mark, which the next lighter
   // remark of its topic removes. One that cannot be written spoils the launch.

@@ -18,16 +18,16 @@ inline constexpr std::string_view kViewPrefix = "sluice:";
                                                  Timeout patience);
 
 // A view's file has no values, so a command that only copies it has kept nothing. This tells from
-// one that has read it. It is a file beside the view, which the layer renames.
+// one that has read it. It is a second name of the view, which the layer renames.
 struct Receipt {
-  enum class State : std::uint8_t { kUnopened, kOpened, kFailed };
+  enum class State : std::uint8_t { kUnopened, kOpened, kFailed, kCopied };
 
   void NoteOpened() const;
   // A read has failed, though the program may ignore that.
   void NoteFailure() const;
   [[nodiscard]] State Look() const;
 
-  std::string folder{};  // Empty if nobody asks.
+  std::string view{};  // Its path. Empty if nobody asks.
 };
 
 struct OpenedView {
@@ -39,6 +39,8 @@ struct OpenedView {
 // stands for the dataset, with its rows fixed. It needs a folder to itself.
 [[nodiscard]] Result<Receipt> WriteView(const fs::path& path, const dataset::Dataset& dataset,
                                         bool is_live);
+// Gives whether that file is a view.
+[[nodiscard]] bool NoteCopyOfView(const fs::path& path);
 // Either of the two above. None if `typed` names neither.
 [[nodiscard]] std::optional<Result<OpenedView>> OpenView(std::string_view typed,
                                                          const Connect& connect, Timeout patience);

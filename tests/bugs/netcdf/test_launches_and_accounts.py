@@ -72,7 +72,7 @@ except RuntimeError:
 """
 
 
-@pytest.mark.parametrize("how", ["copies", "ignores"])
+@pytest.mark.parametrize("how", ["skips", "ignores"])
 def test_a_command_that_got_no_values_from_its_view_fails(lab: Lab, how: str) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect() as client, client.writer("s") as writer:
@@ -80,7 +80,7 @@ def test_a_command_that_got_no_values_from_its_view_fails(lab: Lab, how: str) ->
         writer.put(0, {"v": np.arange(7000, 8000, dtype="int32")}, layout)
     cluster.sluice("run", "--netcdf", "--", "nccopy", "sluice:s", "kept.nc").must()
     assert "7999" in run("ncdump", "kept.nc", quiet=True).text
-    tool = ["cp", "sluice:s", "copy.nc"]
+    tool = ["echo", "sluice:s"]
     if how == "ignores":
         tool = [sys.executable, "-c", IGNORES_A_FAILED_READ, "sluice:s", str(cluster.program)]
     ended = cluster.sluice("run", "--netcdf", "--", *tool)
