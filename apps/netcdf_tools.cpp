@@ -1,9 +1,12 @@
 #include "netcdf_tools.h"
 
+#include <dlfcn.h>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "archive/series/onlooker.h"
 #include "dataset/archived_rows.h"
+#include "entry.h"
 #include "launch/process.h"
 
 namespace sluice::cli {
@@ -11,21 +14,42 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<std::string> Preloads() {
+Result<fs::path> PreloadedLibrary() {
   const fs::path prefix = launch::ThisProgram().parent_path().parent_path();
   for (const char* const folder : {SLUICE_LIBDIR, "lib"}) {
-    const fs::path layer = prefix / folder / "libsluice_netcdf.so";
-    if (std::error_code error; !fs::exists(layer, error)) continue;
+    fs::path library = prefix / folder / "libsluice_netcdf.so";
+    if (std::error_code error; fs::exists(library, error)) return library;
+  }
+  return Fail(Code::kSystem,
+              "this Sluice was built without netCDF's headers, so it lacks the layer");
+}
+
+Result<std::string> Preloads() {
+  return PreloadedLibrary().and_then([](const fs::path& layer) -> Result<std::string> {
     if (layer.native().find_first_of(" :") != std::string::npos) {
       return Fail(Code::kSystem, "{} cannot be preloaded, since its path has a space or a colon",
                   Quoted(layer.native()));
     }
     const char* const others = std::getenv("LD_PRELOAD");  // NOLINT(concurrency-mt-unsafe)
     return others != nullptr ? fmt::format("{}:{}", others, layer.native()) : layer.native();
-  }
-  return Fail(Code::kSystem,
-              "this Sluice was built without netCDF's headers, so it lacks the layer");
+  });
 }
+
+class DeliverHeld {
+ public:
+  static void Define(CLI::App& app) { app.group(""); }
+
+  static Status Run() {
+    return PreloadedLibrary().and_then([](const fs::path& library) -> Status {
+      const fs::path path = library.parent_path() / "sluice/netcdf_layer.so";
+      void* const layer = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+      void* const entry = layer != nullptr ? ::dlsym(layer, "sluice_netcdf_deliver") : nullptr;
+      if (entry == nullptr) return Fail(Code::kSystem, "cannot load {}", Quoted(path.native()));
+      if (reinterpret_cast<sluice_netcdf_delivery*>(entry)()) return {};
+      return Fail(Code::kSystem, "not every record that was held on disk has been sent");
+    });
+  }
+};
 
 class Describe {
  public:
@@ -44,7 +68,8 @@ class Describe {
 
 }  // namespace
 
-void AddDescribeCommand(const CommandGroup& group) {
+void AddLayerCommands(const CommandGroup& group) {
+  group.Add<DeliverHeld>(kDeliverHeldCommand, "Send the records that dead models were holding");
   group.Add<Describe>(dataset::kDescribeCommand,
                       "Print what an archive of an earlier release shows");
 }

@@ -50,7 +50,9 @@ class LayerSession {
   std::vector<std::pair<std::string, netcdf::Receipt>> shown_;  // With what each stands for.
 };
 
-// The hidden command through which such programs, and xarray, learn what an old archive shows.
-void AddDescribeCommand(const CommandGroup& group);
+// Two hidden commands. Through one such programs, and xarray, learn what an old archive shows. The
+// other runs in a launch, and sends the records in netcdf::HeldFolder.
+void AddLayerCommands(const CommandGroup& group);
+inline constexpr const char* kDeliverHeldCommand = "deliver-held-records";
 
 }  // namespace sluice::cli

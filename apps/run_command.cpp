@@ -71,7 +71,7 @@ class Launch {
 
 void AddRunCommand(const CommandGroup& group) {
   group.Add<Launch>("run", "Run one launch of a model, under a name that all its ranks share");
-  AddDescribeCommand(group);
+  AddLayerCommands(group);
 }
 
 }  // namespace sluice::cli

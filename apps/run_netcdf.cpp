@@ -8,6 +8,7 @@
 #include "dataset/cluster_name.h"
 #include "launch/data_folder.h"
 #include "launch/interrupt.h"
+#include "launch/process.h"
 #include "netcdf_tools.h"
 #include "run_archives.h"
 #include "run_process.h"
@@ -92,6 +93,35 @@ CommandEnd AwaitCommand(Child& command, const std::function<void()>& meanwhile) 
   }
 }
 
+bool HasHeldRecords(const netcdf::Settings& settings) {
+  std::error_code error;
+  return !fs::is_empty(netcdf::HeldFolder(settings), error) && !error;
+}
+
+Result<Child> StartDelivery(LayerSession& session, const netcdf::Settings& settings) {
+  return StartWithLayer(session, settings, {launch::ThisProgram(), kDeliverHeldCommand},
+                        std::nullopt);
+}
+
+// They belong to the launch that died, so the command may still go back over them.
+Status DeliverEarlierRecords(netcdf::Settings settings, const netcdf::LaunchFolder& folder) {
+  if (!HasHeldRecords(settings)) return {};
+  settings.launch = DrawRunName();
+  const auto session = LayerSession::Begin(settings);
+  if (!session) return Fail(session.error());
+  Result<Child> child = StartDelivery(**session, settings);
+  if (!child) return Fail(child.error());
+  if (const CommandEnd end = AwaitCommand(*child, [] {});
+      end.exit_code != kDone || end.was_told_to_stop)
+    return Fail(Code::kSystem, "the command was not started");
+  return (*session)->folder().TakeAnnouncements().and_then([&](const auto& all) {
+    Status passed;
+    for (auto each = all.begin(); passed && each != all.end(); ++each)
+      passed = folder.Announce(*each);
+    return passed;
+  });
+}
+
 // Follows the streams that the command writes, and ends them after it.
 class Attendant {
  public:
@@ -103,7 +133,7 @@ class Attendant {
       std::ignore = LookForStreams();  // They stay until they have been read.
       archives_.Tend();
     });
-    was_told_to_stop_ = end.was_told_to_stop;
+    was_told_to_stop_ |= end.was_told_to_stop;
     return end.exit_code;
   }
 
@@ -305,12 +335,17 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
     return Report(Fail(Code::kSystem, "cannot create {}: {}", Quoted(archive_), error.message()));
   }
   const netcdf::LaunchFolder& folder = (*session)->folder();
+  if (const Status sent = DeliverEarlierRecords(*settings, folder); !sent) return Report(sent);
   const fs::file_time_type began = fs::last_write_time(folder.path());
 
   Result<Child> child = StartWithLayer(**session, *settings, command, *client);
   if (!child) return Report(Fail(child.error()));
   Attendant attendant(*client, *settings, **session);
   const int exit_code = attendant.Attend(*child);
+  if (HasHeldRecords(*settings)) {
+    Result<Child> delivery = StartDelivery(**session, *settings);
+    if (!delivery || attendant.Attend(*delivery) != kDone) folder.Spoil();
+  }
   const LaunchReport report = ReportOn(folder, *settings, began, exit_code == kDone);
   const bool is_saved = attendant.Finish(exit_code == kDone && !report.cut_short);
   for (const std::string& line : report.lines) Say("sluice: " + line);

@@ -11,12 +11,16 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "entry.h"
 
 enum { kSystemFailure = -68 };  // NC_EIO
 
 static sluice_netcdf_entry* enter;
+static sluice_netcdf_leaving* leave;
+static void (*real_exit)(int);
 // While the layer runs, what it calls goes straight to that library, and so do the library's own
 // calls.
 static _Thread_local void* busy_with;
@@ -30,6 +34,7 @@ static void LoadLayer(void) {
   snprintf(path, sizeof path, "%.*ssluice/netcdf_layer.so", folder, self.dli_fname);
   void* const layer = dlopen(path, RTLD_NOW | RTLD_LOCAL);
   if (layer != NULL) enter = (sluice_netcdf_entry*)dlsym(layer, "sluice_netcdf_enter");
+  if (enter != NULL) leave = (sluice_netcdf_leaving*)dlsym(layer, "sluice_netcdf_leave");
   if (enter == NULL) fprintf(stderr, "sluice: %s\n", dlerror());
 }
 
@@ -79,6 +84,22 @@ bool TellOfCopy(int file) {
   const struct sluice_netcdf_call call = {.route = kSluiceNetcdfCopy, .path = path};
   return Offer((void*)&snprintf, call) != kSluiceNetcdfNotOurs;
 }
+
+// A signal's handler or a child of vfork could not look it up.
+__attribute__((constructor)) static void FindExit(void) {
+  real_exit = (void (*)(int))dlsym(RTLD_NEXT, "_exit");
+}
+
+// The children of Python's multiprocessing end so.
+// NOLINTNEXTLINE(*-reserved-identifier, cert-dcl*)
+__attribute__((visibility("default"))) void _exit(int status) {
+  if (status == 0 && leave != NULL) leave();
+  if (real_exit != NULL) real_exit(status);
+  for (;;) syscall(SYS_exit_group, status);
+}
+
+// NOLINTNEXTLINE(*-reserved-identifier, cert-dcl*)
+__attribute__((visibility("default"))) void _Exit(int status) { _exit(status); }
 
 // clang-format off
 #define STAND_BEFORE(name, route, creates, ranks, hints, parameters, arguments)                    \

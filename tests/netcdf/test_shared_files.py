@@ -1,6 +1,7 @@
 """Files that several ranks share."""
 
 import os
+import subprocess
 import sys
 from pathlib import Path
 
@@ -36,6 +37,16 @@ def test_drawn_and_restarted(client: sluice.Client, library: str, keeps_files: b
             assert_same(steps, f"real/{seed}.nc")
             if keeps_files:
                 assert_same(steps, f"{seed}.nc")
+
+
+def test_drawn_requests(client: sluice.Client) -> None:
+    Path("real").mkdir()
+    command = ranks(3, HERE / "drawn_requests.py", "pnetcdf", FIRST, END)
+    run(*command, cwd="real")
+    launch(command, pattern="./*.nc")
+    for seed in range(FIRST, END):
+        print("seed", seed)
+        assert_same(steps_of(client, stream_of(f"{seed}.nc")), f"real/{seed}.nc")
 
 
 # `put` writes the elements [first, end) of a record of 1,000.
@@ -100,3 +111,54 @@ if RANK == 1:
 call("close", program.file)
 """
     assert "refused a call" in launch(ranks(2, "-c", MODEL + calls), exits=1)
+
+
+def test_the_later_of_two_whole_writes_stands(client: sluice.Client) -> None:
+    two = MODEL.replace('[("f8", True, [0])]', '[("f8", True, [0])] * 2')
+    calls = """
+put(0, 0, 1000 * RANK, 2.0)
+put(0, 0, 1000 * (1 - RANK), 3.0)
+call("close", program.file)
+"""
+    launch(ranks(2, "-c", two.replace("put(0, 500 * RANK, 500 * RANK + 500)", calls)))
+    assert series(client) == [3]
+
+
+# Rank 1 writes the time, and rank 0 overwrites it after a barrier, and after `calls`.
+IN_TURN = (
+    MODEL.replace("True, [0])]", "True, [])]").split("def put")[0]
+    + """
+call("begin_indep_data", program.file)
+for rank in 1, 0:
+    if RANK == rank:
+        call("put_var1_double", program.file, 0, offsets([0]), np.array([7.0 + rank]).ctypes)
+    MPI.COMM_WORLD.Barrier()
+    CALLS
+call("close", program.file)
+"""
+)
+
+
+def test_independent_writes_stand_in_their_order(client: sluice.Client) -> None:
+    launch(ranks(2, "-c", IN_TURN.replace("CALLS", "pass")))
+    assert series(client) == [7]
+
+
+def test_independent_writes_by_two_clocks_need_a_call_between(client: sluice.Client) -> None:
+    apart = ["unshare", "--time", "--fork"]
+    if subprocess.run([*apart, "true"], check=False).returncode != 0:
+        pytest.skip("needs time namespaces")
+
+    def command(calls: str) -> list[object]:
+        return [
+            "mpiexec.openmpi",
+            "-n",
+            2,
+            *apart,
+            *ranks(2, "-c", IN_TURN.replace("CALLS", calls))[3:],
+        ]
+
+    assert "ncmpi_sync_numrecs" in launch(command("pass"), exits=3)
+    assert series(client) == []
+    launch(command("call('sync_numrecs', program.file)"))
+    assert series(client) == [7]

@@ -171,3 +171,13 @@ extern "C" SLUICE_API int sluice_netcdf_enter(const sluice_netcdf_call* call) tr
   if (call->creates || (call->mode & NC_WRITE) != 0) sluice::netcdf::Process::SpoilLaunch();
   return sluice::netcdf::Failed(call->path, {sluice::Code::kSystem, error.what()});
 }
+
+// It must do nothing unless a record is in doubt, since a signal may have interrupted any call.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" SLUICE_API void sluice_netcdf_leave() {
+  using namespace sluice::netcdf;
+  if (diverting_process != ::getpid()) return;
+  const std::unique_lock lock(Turn(), std::try_to_lock);
+  if (const auto process = lock ? Process::This() : nullptr; process && *process != nullptr)
+    (*process)->GoOn();
+}

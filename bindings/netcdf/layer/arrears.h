@@ -29,6 +29,8 @@ struct Arrears {
   bool operator==(const Arrears&) const = default;
 
   std::vector<Debt> debts{};
+  // The first record that was written again and synced, while its step still has the old values.
+  std::optional<std::uint64_t> outdated{};
   bool is_blank = false;   // It is closed, and no record has ever been written to it.
   bool is_hollow = false;  // It is one step, and its skeleton has not even the fill values.
 };

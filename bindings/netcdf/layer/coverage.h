@@ -22,6 +22,13 @@ struct Run {
 // The same elements, in order, and in as few runs as can be.
 [[nodiscard]] std::vector<Run> United(std::vector<Run> runs);
 
+// A run that is repeated at even distances, and that again, as the rows and levels of a box are.
+struct Lattice {
+  Run run;
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> repeats{};  // Distances and times.
+  bool operator==(const Lattice&) const = default;
+};
+
 // A set of one variable's elements. The counts and hashes of disjoint sets add up to those of their
 // union, so they do not depend on who wrote which element, or in how many calls.
 struct Portion {
@@ -29,16 +36,14 @@ struct Portion {
   [[nodiscard]] static Portion Of(std::span<const Run> united);
   [[nodiscard]] static Portion OfAll(std::uint64_t elements);
 
-  // A run that lies behind all others, and does not touch them.
-  void Add(Run run);
   // False if that cannot be proved.
   [[nodiscard]] bool Covers(const Portion& other) const;
   [[nodiscard]] bool IsAllOf(std::uint64_t all) const;
   bool operator==(const Portion&) const = default;
 
   std::uint64_t elements = 0;
-  std::uint64_t hash = 0;   // With elements, 0 stands for any set that is not empty.
-  std::vector<Run> runs{};  // Only if they are few, and one process knows them all.
+  std::uint64_t hash = 0;           // With elements, 0 stands for any set that is not empty.
+  std::vector<Lattice> lattices{};  // The elements themselves, if a few of these hold them.
 };
 
 struct Coverage {

@@ -41,6 +41,7 @@ Status File::Begin() {
   const Status begun =
       Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume())
           .and_then([&] { return FillSkeleton(); })
+          .and_then([&] { return ResumeHeldRecord(); })
           .and_then([&] {
             if (place_.access() != Place::Access::kChange) return Status();
             Arrears open = arrears_;
@@ -152,6 +153,7 @@ Result<bool> File::Write(std::size_t id, Slab slab, Memory<const std::byte> from
     return all_fit;
   }
   was_written_ = true;
+  if (next_ == 0) unheld_.insert(id);
   if (!header_.variables[id].has_records) return WriteFixed(id, slab, from);
   if (slab.start[0] >= next_ && !open_.empty() && slab.start[0] > open_.rbegin()->first) {
     if (const Status sent = Advance(Occasion::kNextBegins); !sent) return Fail(sent.error());
@@ -347,10 +349,7 @@ bool File::MayGrow() const {
 }
 
 bool File::IsComplete(const Record* record, Occasion occasion) const {
-  Completion rule = place_.rule().completion;
-  if (rule == Completion::kWhole && !first_step_ && next_ == 0 && IsOfMitgcm(header_)) {
-    rule = Completion::kNextBegins;
-  }
+  const Completion rule = HoldsFirstRecord() ? Completion::kNextBegins : place_.rule().completion;
   if (occasion == Occasion::kClose) return true;
   if (rule == Completion::kCloseOnly) return false;
   if (rule == Completion::kNextBegins) return occasion == Occasion::kNextBegins;
@@ -481,6 +480,7 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
     has_begun_ = true;
     given_ = 0;
     echoes_.clear();
+    arrears_.outdated.reset();
     if (overwrites || !place_.unsent().empty()) {
       arrears_.Add(IsOneStep() ? Arrears::kFixed : next_, coverage);  // Until its put is saved.
       if (Status noted = NoteArrears(Occasion::kWrite); !noted) return noted;
@@ -581,7 +581,8 @@ Status File::Save(Occasion occasion) {
   saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
               .and_then([&] { return Agreed(KeepFixed()); })
               .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); })
-              .and_then([&] { return NoteArrears(occasion); });
+              .and_then([&] { return NoteArrears(occasion); })
+              .and_then([&] { return SaveHeldRecord(occasion); });
   return saved ? saved : Break(saved.error());
 }
 
@@ -599,8 +600,8 @@ Status File::Close(bool thread_may_be_failing) {
   may_be_failing_ = place_.process().MayBeFailing(thread_may_be_failing);
   if (shares_) may_be_failing_ = shares_->team().FirstThat(may_be_failing_).has_value();
   // A handler often ends by `_exit`, after which nothing could deliver a whole record.
-  may_lack_variables_ =
-      may_be_failing_ && (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
+  may_lack_variables_ = may_be_failing_ && !IsHeldOnDisk() &&
+                        (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
   return Save(Occasion::kClose).map([&] {
     TellWhatIsUnsent();
     place_.TellOfOpening(Weight::kNone);
@@ -643,6 +644,7 @@ void File::Abandon() {
     return;
   }
   if (shares_) return;  // What the other ranks have written is not known.
+  if (IsHeldOnDisk()) return place_.TellOfOpening(Weight::kNone);  // `sluice run` sends it.
   if (!open_.empty()) {
     return place_.TellOfOpening(
         Weight::kFailure, fmt::format("was not closed, so its records from {} on, counting from 0, "

@@ -6,6 +6,7 @@
 
 #include "layer/arrears.h"
 #include "layer/departed.h"
+#include "layer/held_record.h"
 #include "layer/layout.h"
 #include "layer/place.h"
 #include "layer/shares.h"
@@ -109,6 +110,12 @@ class File {
   [[nodiscard]] Status Save(Occasion occasion);
   void TellWhatIsUnsent();
 
+  [[nodiscard]] bool HoldsFirstRecord() const;
+  [[nodiscard]] bool IsHeldOnDisk() const;
+  [[nodiscard]] Status TakeHeldRecord(bool creates);
+  [[nodiscard]] Status ResumeHeldRecord();
+  [[nodiscard]] Status SaveHeldRecord(Occasion occasion);
+
   // Those that are not const are collective.
   [[nodiscard]] static NotedCoverage CoverageIn(const Note& note);
   [[nodiscard]] Coverage CoverageOf(std::uint64_t index, Record& record);
@@ -163,6 +170,8 @@ class File {
   std::optional<Coverage> usual_;               // What all records that have left have in common.
   Arrears arrears_;                             // Of earlier openings, and of a rewind.
   Arrears doubts_;                              // Records that no reader has been given yet.
+  std::optional<HeldRecord> held_;
+  std::set<std::size_t> unheld_;  // Variables that have been written since that was saved.
   Record flying_;
   Record spare_;
   bool has_warned_ = false;

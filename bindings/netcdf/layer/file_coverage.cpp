@@ -33,6 +33,14 @@ Coverage File::CoverageOf(std::uint64_t index, Record& record) {
 
 // What the program may have written there is not known, unless this launch has seen to the file.
 Status File::CheckNoGap(std::uint64_t index) {
+  if (arrears_.outdated && *arrears_.outdated < std::min(index, next_)) {
+    return Fail(
+        Refuse({Code::kConflict,
+                fmt::format("the program goes on at record {}, counting from 0, but a crash "
+                            "has dropped the new values of record {}. Restart from an "
+                            "earlier checkpoint",
+                            index, *arrears_.outdated)}));
+  }
   if (index <= records_ || has_begun_ || place_.access() == Place::Access::kCreate) return {};
   const bool is_known = arrears_.is_blank || (outlet_ != nullptr && outlet_->IsUnderWay());
   if (is_known && !arrears_.HasAny(records_, index)) return {};
@@ -90,6 +98,10 @@ Status File::NoteArrears(Occasion occasion) {
   now.is_blank = occasion == Occasion::kClose && records_ == 0 &&
                  (arrears_.is_blank || place_.access() == Place::Access::kCreate);
   now.is_hollow = is_in_memory && !place_.stub().is_beside_file;
+  if (const Note* const old = has_begun_ || !measured_.contains(next_) ? nullptr : NoteOf(next_);
+      old != nullptr && !measured_[next_].LackOf(CoverageIn(*old).own)) {
+    now.outdated = next_;
+  }
   std::ranges::copy(doubts_.debts, std::back_inserter(now.debts));
   for (const auto& [index, coverage] : measured_) now.Add(index, coverage);
   if (is_in_memory && std::ranges::any_of(fixed_, &Values::touched)) {

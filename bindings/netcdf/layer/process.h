@@ -28,6 +28,8 @@ class Process {
   [[nodiscard]] const LaunchFolder& folder() const { return folder_; }
   [[nodiscard]] bool IsThis() const;
 
+  void LimitPatience(Timeout most) { settings_.patience = std::min(settings_.patience, most); }
+
   // It connects when it is first needed, since most processes of a launch write no such file.
   [[nodiscard]] Result<const Client*> Connected();
   // As dataset::ClusterName.

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::uint64_t kMostCopiedBytes = 1024;
 constexpr std::uint64_t kLastRecord = UINT32_MAX;
+constexpr std::uint64_t kMostGatheredRuns = 1U << 18U;
+constexpr std::size_t kMostKnownSets = 1024;
 
 // A bijection that spreads each bit over all others.
 std::uint64_t Stirred(std::uint64_t word) {
@@ -234,7 +236,20 @@ std::vector<Portion> Shares::Measure(const Header& header, std::uint64_t record,
                                      std::span<const std::size_t> ids) {
   std::vector<Portion> own;
   for (const std::size_t id : ids) own.push_back(OwnPortion(header.variables[id], record, id));
-  return Sum(own);
+  std::vector<Portion> all = Sum(own);
+  // Records are written alike, so the runs are gathered only for a set that is new.
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (lattices_.size() >= kMostKnownSets) lattices_.clear();
+    const auto [known, is_new] = lattices_.try_emplace(all[i].hash);
+    if (is_new) {
+      const std::vector<Run> runs = Begun(record, ids[i]).scatter.Runs(header.variables[ids[i]]);
+      std::uint64_t count = runs.size();
+      team_->Sum({&count, 1});
+      if (count <= kMostGatheredRuns) known->second = Portion::Of(Union(runs)).lattices;
+    }
+    all[i].lattices = known->second;
+  }
+  return all;
 }
 
 Coverage Shares::MeasureFixed(const Header& header) {

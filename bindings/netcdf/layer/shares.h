@@ -116,6 +116,7 @@ class Shares {
   Record spare_;
   std::map<std::size_t, Block> blocks_;
   Plans plans_;
+  std::map<std::uint64_t, std::vector<Lattice>> lattices_;  // By Portion::hash.
 };
 
 }  // namespace sluice::netcdf

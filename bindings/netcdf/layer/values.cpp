@@ -71,7 +71,7 @@ void FillWith(ByteView element, ByteSpan all) {
 
 const Portion& Values::Written() {
   if (portion_) return *portion_;
-  Portion& portion = portion_.emplace();
+  std::vector<Run> runs;
   std::vector<std::uint64_t> blocks;
   boost::to_block_range(written_, std::back_inserter(blocks));
   blocks.push_back(0);  // So that the last run ends.
@@ -81,11 +81,11 @@ const Portion& Values::Written() {
     const std::uint64_t block = blocks[place];
     for (std::uint64_t edges = block ^ (block << 1U | before); edges != 0; edges &= edges - 1) {
       const auto bit = static_cast<unsigned>(std::countr_zero(edges));
-      if ((block >> bit & 1U) == 0) portion.Add({first, 64 * place + bit - first});
+      if ((block >> bit & 1U) == 0) runs.push_back({first, 64 * place + bit - first});
       first = 64 * place + bit;
     }
   }
-  return portion;
+  return portion_.emplace(Portion::Of(runs));
 }
 
 std::uint64_t Values::Pattern() const {

@@ -168,6 +168,8 @@ std::string StampOf(const fs::path& path) {
                      found.st_mtim.tv_nsec);
 }
 
+fs::path HeldFolder(const Settings& settings) { return OwnFolderIn(settings.folder) / "held"; }
+
 fs::path StubBeside(const fs::path& kept) {
   return OwnFolderIn(kept.parent_path()) / (FileNameFor(kept.filename().native()) + ".stub");
 }

@@ -94,6 +94,8 @@ class LaunchFolder {
 
 // It changes when the file is written or replaced. Empty if there is none.
 [[nodiscard]] std::string StampOf(const fs::path& path);
+// Has the first records that programs hold on disk, by the ids of their files.
+[[nodiscard]] fs::path HeldFolder(const Settings& settings);
 // Where a file that is kept has its stub.
 [[nodiscard]] fs::path StubBeside(const fs::path& kept);
 

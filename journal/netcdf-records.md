@@ -1,0 +1,89 @@
+# What a record of the netCDF layer holds, and when it leaves
+
+## The problem
+
+Models that tested 0.6.0 found thirty bugs here, and they had three roots. The layer kept no account of which elements a program had
+written, so what a crash or a rewind dropped came back as fill values. It took any close for the end of a record. And it served
+PnetCDF's calls as they came, so ranks agreed at other moments than the real library makes them.
+
+## Written values never become fill
+
+A record's **coverage** says, for each variable that is not whole, which elements it has. A note keeps that of a record that has left.
+The file's **arrears** keep that of values which no step holds: open records at a sync, withheld ones, and those that the program's own
+rewind discarded. A record leaves only if it covers both. A file that is opened again cannot skip records.
+
+| How to say which elements | Finding |
+|---|---|
+| Their number, as ranks did | The eastern half passed for the western |
+| A digest of a bitmap, as one process did | It cannot be added up over ranks, and cannot show that one set includes another |
+| A sum of `H(end) - H(first)` over the runs | **Chosen.** Terms cancel where runs meet, so it depends neither on the calls nor on who made them. It costs a hash for each run, and one reduction |
+| That, and up to 16 runs | Our first try at inclusion. Within ten minutes a tester's inner points of one level, 28 runs, refused a restart that wrote three levels |
+| That, and up to 16 lattices of runs | **Chosen.** A box is one lattice. Ranks gather their runs only for a hash that they have not seen |
+
+An irregular set, such as the sea, is covered only by itself, by the whole variable, or by a record that had just that set at one of its
+syncs. Otherwise the restart is refused, and told the `sluice rewind` that lifts it.
+
+To write open records to disk at each sync would refuse nothing. But a model that syncs after each variable would then write all its
+output to the disk that Sluice is there to spare.
+
+We first dropped the arrears of any record that a step holds. That forgot a synced overwrite whose rewind had not come yet, and the next
+leg went on behind the old values. The arrears now name such a record.
+
+PnetCDF's `fill_var_rec` writes a whole variable, but programs call it for all variables before they write any. So it counts only for a
+variable that is then written too, and only at a sync. To count it when a later record begins would refuse a program that fills all its
+records, and then writes them level by level.
+
+## A short last record waits
+
+The old rule looked for an exception, a handler or the exit on the stack. Each language has another way to hide those. Now a closed
+record that lacks what **all** earlier ones had is put without a seal, whoever closes it. That spares a variable that comes every tenth
+time, which had made us reject "less than the record before". The common coverage travels in the notes, so it outlasts an opening, and
+passes from one dated file to the next. A first record has nothing to be compared with, so the look at the stack stays for it.
+
+The seal comes when the process opens another file of Sluice's, or ends with 0. Any open once sufficed, but a failing model writes a dump.
+
+The first tester's find was `multiprocessing`, whose children end by `_exit(0)`. To let `sluice run` seal after a command that succeeded
+would deliver the half record of a child that was killed, since a script may ignore that. So the preloaded library stands before `_exit`
+too, where it does nothing unless the code is 0 and a record waits.
+
+## MITgcm's first record
+
+MITgcm defines, writes and syncs one variable after another, so its first record looks whole each time. A step cannot gain arrays.
+
+| Design | Finding |
+|---|---|
+| Send it at a sync unless a definition has followed a write | It passes a test that defines all first, and saves nothing of the real model's |
+| Put it at each sync, and rewind | Quadratic, and one tile's rewind cuts off the others |
+| Keep it in the skeleton | With `--keep-files` the next leg overwrites that, and reading it takes a netCDF library |
+| Keep it on disk, for the next leg's tile to send | A last leg has no next, and the archive would lack it until then |
+| Keep it on disk, for `sluice run` to send after its command, or before the next | **Chosen.** The sender opens and closes the file as a program would, so all the rules for legs apply unchanged |
+
+Each variable is appended once, and each sync costs an `fdatasync`, for the first record of each file alone. A lock tells a living
+program's record from a dead one's. A tile that has fewer variables than another died in mid-record, and is dropped. If all die at the same
+variable, the step has what the real files have.
+
+## Ranks agree where the real library does
+
+We read PnetCDF 1.12.3 and netCDF 4.9.0 for where they communicate.
+
+| Call | The ranks |
+|---|---|
+| A collective put or wait | Exchange, and send what is complete |
+| `end_indep_data`; `sync_numrecs` and `redef` in independent mode | Only exchange. To send would refuse a program that overwrites next, which worked |
+| A put to a variable with a filter, or to a classic file in collective mode | As a collective put. A filter that an opened file already has does not count |
+| Anything independent | Call nothing that may be collective |
+
+A posted put is copied at once into its record's own buffer, and counts at its wait. A buffer for each request would have held a third
+record. Posted gets are served at the wait, after the puts. A cancel is now only the dropping of an entry, so its refusal is gone.
+
+Two ranks may write one element of a small variable between two exchanges, with a barrier between them that the layer does not see.
+
+| Design | Finding |
+|---|---|
+| The higher rank stands | A wrong answer |
+| Refuse different values | It also refuses ranks that each write their own clock, for which any value is right |
+| Order them by the time since the last exchange | The uncertainty is that exchange's length, which is more than a barrier takes |
+| Order them by the host's steady clock, and refuse only across hosts | **Chosen.** Within a collective call nothing is refused |
+
+Counts that added up to a variable's size were taken for a whole variable. Now the hash above must be the whole's too. Otherwise the ranks
+gather their runs, and judge copies only once the union is whole.
