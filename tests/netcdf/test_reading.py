@@ -282,7 +282,6 @@ def test_a_workers_file_does_not_come_to_show_a_later_step() -> None:
     run("sluice", "work", stream_of(), "late", "--netcdf", "--", "sh", "-c", script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset has one form for an array")
 @pytest.mark.usefixtures("client")
 def test_a_stub_whose_variable_changed_its_units() -> None:
     program = """
@@ -292,4 +291,5 @@ def test_a_stub_whose_variable_changed_its_units() -> None:
             write(f, record, record)
     """
     launch(model(program))
-    run(*READ, "ncdump", "his.nc")
+    run(*READ, "nccopy", "his.nc", "copy.nc")
+    assert values_of("copy.nc", "u") == [[each] * 40 for each in range(3)]

@@ -1,10 +1,15 @@
 #include "layer/claims.h"
 
+#include <sys/file.h>
+
 #include <thread>
 
 #include "geometry/box.h"
 #include "geometry/strided.h"
+#include "io/descriptor.h"
 #include "layer/slab.h"
+#include "sluice/client.h"
+#include "wire/settings_file.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -29,24 +34,38 @@ Source Within(Source piece, const Box& box) {
   return piece;
 }
 
-Result<Bytes> WordOfFirstTile(const fs::path& folder, Timeout patience,
-                              const std::function<Bytes()>& speak) {
-  const fs::path path = folder / "word";
+// A folder with the word in it takes that name, since a rename cannot replace such a folder. Not
+// every file system has links.
+Result<Bytes> WordOfFirstTile(const fs::path& path, const std::function<Result<Bytes>()>& speak) {
+  if (Result<Bytes> word = ReadBytes(path / "word"); !word || !word->empty()) return word;
+  Result<Bytes> own = speak();
+  if (!own) return own;
+  const fs::path draft = path.parent_path() / (".draft-" + DrawRunName());
   std::error_code error;
-  if (fs::create_directory(folder, error)) {
-    Bytes word = speak();
-    return WriteBytes(path, word, Writing::kReplace).map([&] { return std::move(word); });
-  }
-  if (error && error != std::errc::file_exists) {
-    return Fail(Code::kSystem, "cannot create {}: {}", Quoted(folder.native()), error.message());
-  }
-  for (Timeout waited{}, pause = 1ms; waited < patience; pause = std::min(2 * pause, 100ms)) {
-    if (Result<Bytes> word = ReadBytes(path); !word || !word->empty()) return word;
+  fs::create_directory(draft, error);
+  const Status written = WriteBytes(draft / "word", *own, Writing::kAppend);
+  if (written) fs::rename(draft, path, error);
+  if (written && !error) return own;
+  std::error_code ignored;
+  fs::remove_all(draft, ignored);
+  if (!written) return Fail(written.error());
+  if (Result<Bytes> word = ReadBytes(path / "word"); !word || !word->empty()) return word;
+  return Fail(wire::FileError("create", path, error.value()));
+}
+
+Result<Bytes> CostlyWordOfFirstTile(const fs::path& path,
+                                    const std::function<Result<Bytes>()>& speak) {
+  constexpr Timeout kMostWait = 30s;
+  const fs::path lock_path = path.native() + ".lock";
+  const io::Descriptor lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  std::error_code error;
+  for (Timeout waited{}, pause = 1ms;
+       waited < kMostWait && !fs::exists(path, error) &&
+       ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+       waited += std::exchange(pause, std::min(2 * pause, 100ms))) {
     std::this_thread::sleep_for(pause);
-    waited += pause;
   }
-  return Fail(Code::kUnavailable, "the first tile to come has not written {}",
-              Quoted(path.native()));
+  return WordOfFirstTile(path, speak);
 }
 
 Status Claims::Add(std::span<const Source> copies, std::vector<Source>& pieces) {
@@ -86,7 +105,7 @@ Status Claims::ClaimTheRest(std::span<const Source> copies) {
     const std::vector<Source> rest = Unclaimed(copies);
     if (std::error_code error; rest.empty() && !fs::exists(next, error)) return {};
     Result<Claim> claim =
-        WordOfFirstTile(next, patience_, [&] {
+        WordOfFirstTile(next, [&] {
           Claim own{tile_};
           for (const Source& piece : rest) {
             own.parts.push_back({std::string(piece.array), piece.box, Packed(piece)});

@@ -13,16 +13,18 @@ namespace sluice::netcdf {
 // `piece` has strides, and `box` lies in it.
 [[nodiscard]] Source Within(Source piece, const Box& box);
 
-// Tiles share no communicator. The first to make `folder` speaks, and all get what it said, which
-// must not be empty.
-[[nodiscard]] Result<Bytes> WordOfFirstTile(const fs::path& folder, Timeout patience,
-                                            const std::function<Bytes()>& speak);
+// Tiles share no communicator. Any may speak, and all get the first word that is put at `path`,
+// which must not be empty. A failure stays with its tile, and no tile depends on another's life.
+[[nodiscard]] Result<Bytes> WordOfFirstTile(const fs::path& path,
+                                            const std::function<Result<Bytes>()>& speak);
+// The same for a word that takes much reading. Where locks work, the others wait for it a while.
+[[nodiscard]] Result<Bytes> CostlyWordOfFirstTile(const fs::path& path,
+                                                  const std::function<Result<Bytes>()>& speak);
 
 // One tile's view of the claims in a folder, which are numbered in the order of their making.
 class Claims {
  public:
-  Claims(fs::path folder, Rank tile, Timeout patience)
-      : folder_(std::move(folder)), tile_(tile), patience_(patience) {}
+  Claims(fs::path folder, Rank tile) : folder_(std::move(folder)), tile_(tile) {}
 
   // Adds to `pieces` the parts of `copies` that this tile gives. They are the same for a repeat.
   [[nodiscard]] Status Add(std::span<const Source> copies, std::vector<Source>& pieces);
@@ -44,7 +46,6 @@ class Claims {
 
   fs::path folder_;
   Rank tile_;
-  Timeout patience_;
   std::vector<Claim> known_;
 };
 

@@ -2,86 +2,174 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "dataset/archived_rows.h"
+#include "dataset/live_rows.h"
+#include "layer/process.h"
 
 namespace sluice::netcdf {
 namespace {
 
-// Fails unless its rows are the very records that the notes tell of.
-Status CheckArchive(const Outlet& outlet, const std::string& folder, bool is_joined) {
-  if (folder.empty()) return Fail(Code::kAlreadyFreed, "its launch had no --archive");
-  return dataset::ArchivedRows::Load(folder).and_then([&](const dataset::ArchivedRows& archive) {
-    const Note& last = outlet.notes().all().back();
-    // A join makes sure that the archive has followed its own cluster's rewinds.
-    const bool has_followed = archive.shown.stream == outlet.stream() &&
-                              archive.cluster == last.cluster &&
-                              (archive.attempt == core::AttemptOf(last.epoch) ||
-                               (is_joined && outlet.cluster() == last.cluster));
-    if (archive.shown.takes_all && has_followed) return Status();
-    return Status(Fail(Code::kAlreadyFreed, "the archive {} {}. Open that folder instead",
-                       Quoted(folder),
-                       has_followed ? "does not have every step unreduced"
-                                    : "has not followed the stream's last launch or rewind"));
+// The stubs of many dated files share one log.
+Result<std::shared_ptr<const dataset::ArchivedRows>> SharedArchive(const fs::path& store) {
+  static auto& last = *new std::shared_ptr<const dataset::ArchivedRows>;
+  if (last && last->folder == store && last->IsCurrent()) return last;
+  return dataset::ArchivedRows::Load(store).map([](dataset::ArchivedRows loaded) {
+    return last = std::make_shared<const dataset::ArchivedRows>(std::move(loaded));
   });
+}
+
+const std::string& NameThen(const Header& header, std::size_t id,
+                            const std::vector<std::string>* names) {
+  return names != nullptr && id < names->size() ? (*names)[id] : header.variables[id].name;
 }
 
 }  // namespace
 
-Result<Departed> Departed::Of(const Outlet& outlet, dataset::Sources sources) {
-  const Result<Outlet::Standing> before = outlet.StandingNow();
-  if (!before) return Fail(before.error());
-  std::optional<Client> client;
-  if (outlet.client() != nullptr && !before->has_namesake) client = *outlet.client();
-  const auto open = [&] { return dataset::Dataset::Open(sources, client, outlet.patience()); };
-  if (!client) sources.stream.clear();
-  Result<dataset::Dataset> opened =
-      CheckArchive(outlet, sources.archive, client.has_value()).and_then(open);
-  const std::string why_gone = opened ? "its archive lacks it" : opened.error().message;
-  if (!opened && !client) {
-    return Fail(Code::kAlreadyFreed, "{}, and {}",
-                before->has_namesake ? "its records went to another cluster"
-                                     : "$SLUICE_CLUSTER names no cluster",
-                why_gone);
+Result<Departed::Spot> Departed::SpotOf(Step step) {
+  const Note* const note = outlet_->NoteAt(step);
+  if (note == nullptr) {
+    return Fail(Code::kRewound, "its step {} of {} has been rewound", step,
+                Quoted(outlet_->stream()));
   }
-  sources.archive.clear();
-  if (!opened) opened = open();
-  if (!opened && opened.error().code == Code::kNotYet) {
-    return Fail(Code::kAlreadyFreed, "its records have left the cluster, and {}", why_gone);
-  }
-  if (!opened) return Fail(opened.error());
-
-  std::vector<Step> steps(opened->rows());
-  const ArraySpec& numbers = opened->variables().front();
-  if (Status read =
-          opened->Read({numbers.name, {{0}, {steps.size()}}, numbers.dtype, steps.data()});
-      !read) {
-    return Fail(read.error());
-  }
-  // Since the file was opened, a restart may have put other steps under these numbers.
-  const Result<Outlet::Standing> after = outlet.StandingNow();
-  if (!after) return Fail(after.error());
-  if (client && after->has_namesake)
-    return Fail(Code::kConflict, "another run has begun to write {}", Quoted(outlet.stream()));
-  return outlet.NotesOnDisk().map([&](const Notes& now) {
-    Departed departed(std::move(*opened), outlet.stream(), why_gone);
-    for (std::size_t row = 0; row < steps.size() && steps[row] < after->end; ++row) {
-      const Note* const was = outlet.notes().Find(steps[row]);
-      const Note* const is = now.Find(steps[row]);
-      if (was != nullptr && is != nullptr && was->file == is->file && was->launch == is->launch)
-        departed.rows_[steps[row]] = row;
-    }
-    return departed;
-  });
+  if (const std::optional<Spot> known = Known(*note)) return *known;
+  return Seek(*note).map([&] { return Known(*note).value(); });
 }
 
-Status Departed::CheckUnits(const Header& header, const Variable& variable) {
-  if (checked_.contains(variable.name)) return {};
-  for (const Variable& each : header.variables) {
-    if (each.name != variable.name && TextOf(each.attributes, "bounds") != variable.name &&
-        TextOf(each.attributes, "climatology") != variable.name) {
+std::optional<Departed::Spot> Departed::Known(const Note& note) {
+  for (Supply& supply : supplies_) {
+    if (const auto row = supply.rows.find(note.step); row != supply.rows.end())
+      return Spot{&supply, row->second, outlet_->channel().notes().NamesOf(note)};
+  }
+  return std::nullopt;
+}
+
+// The cluster is asked first, since a step leaves it only once the archive has it.
+Status Departed::Seek(const Note& note) {
+  const Channel& channel = outlet_->channel();
+  const Result<Sight> sight = channel.Look();
+  if (!sight) return Fail(sight.error());
+  Status live = AddLive(note, *sight);
+  Status archived = Fail(Code::kAlreadyFreed, "its launch had no --archive");
+  const Notes& notes = channel.notes();
+  // A later leg's archive has it too if it began with the steps that were left in the cluster.
+  std::vector<fs::path> stores;
+  if (const std::string& own = notes.LegOf(note).archive; !own.empty() || note.leg == 0)
+    stores = stores_for_(own);
+  const auto last = std::find_if(notes.legs().rbegin(), notes.legs().rend(),
+                                 [](const Leg& leg) { return !leg.archive.empty(); });
+  if (last != notes.legs().rend())
+    std::ranges::copy(stores_for_(last->archive), std::back_inserter(stores));
+  for (auto store = stores.begin(); store != stores.end(); ++store) {
+    if (std::find(stores.begin(), store, *store) != store) continue;
+    const Status added = AddArchived(note, *store, *sight);
+    if (added) return {};
+    if (store == stores.begin()) archived = added;
+  }
+  if (live || !dataset::IsGone(live.error())) return live;
+  return Fail(Code::kAlreadyFreed, "{}, and {}", live.error().message, archived.error().message);
+}
+
+Status Departed::AddLive(const Note& note, const Sight& sight) {
+  const Channel& channel = outlet_->channel();
+  if (channel.client() == nullptr)
+    return Fail(Code::kAlreadyFreed, "$SLUICE_CLUSTER names no cluster");
+  const Notes& notes = channel.notes();
+  const Standing standing =
+      StandingOf(notes, sight, KinshipOf(notes, sight), "", [](const Note&) { return true; });
+  const auto is_own = [&](const Note& each, std::uint64_t fingerprint) {
+    if (each.fingerprint != 0) return each.fingerprint == fingerprint;
+    const wire::StepImage* const live = sight.FindLive(each.step);
+    return standing.kinship == Kinship::kLastLeg && each.step < standing.end && live != nullptr &&
+           live->fingerprint == fingerprint;
+  };
+  const auto is_live = [&](Step step) {
+    const wire::StepImage* const live = sight.FindLive(step);
+    const Note* const each = outlet_->NoteAt(step);
+    return live != nullptr && live->complete && each != nullptr && is_own(*each, live->fingerprint);
+  };
+  const auto gone = [&] {
+    if (standing.kinship == Kinship::kStranger)
+      return Fail(Code::kAlreadyFreed, "its records went to another cluster, or were forgotten");
+    return Fail(Code::kAlreadyFreed, "step {} of {} has been freed or rewound", note.step,
+                Quoted(outlet_->stream()));
+  };
+  if (!is_live(note.step)) return gone();
+  dataset::Sources sources{outlet_->stream(), "", note.step, note.step};
+  const auto open = [&] {
+    return dataset::Dataset::Open(sources, *channel.client(),
+                                  channel.process().settings().patience);
+  };
+  while (sources.first_step > 0 && is_live(sources.first_step - 1)) --sources.first_step;
+  while (is_live(sources.last_step + 1)) ++sources.last_step;
+  Result<dataset::Dataset> opened = open();
+  // A dataset has one form for each array, which a file's records need not have.
+  if (!opened && opened.error().code == Code::kConflict) {
+    sources.first_step = sources.last_step = note.step;
+    opened = open();
+  }
+  if (!opened) return opened.error().code == Code::kNotYet ? gone() : Fail(opened.error());
+  Add(*opened, true, is_own);
+  return Known(note) ? Status() : gone();
+}
+
+Status Departed::AddArchived(const Note& note, const fs::path& store, const Sight& sight) {
+  const auto archive = SharedArchive(store);
+  if (!archive) return Fail(archive.error());
+  const dataset::ArchivedRows& log = **archive;
+  const Notes& notes = outlet_->channel().notes();
+  const auto refuse = [&](std::string_view why) {
+    return Fail(Code::kAlreadyFreed, "the archive {} {}. Open that folder instead",
+                Quoted(store.native()), why);
+  };
+  if (!log.shown.takes_all) return refuse("does not have every step unreduced");
+  // One that has followed all of its cluster's rewinds has kept only what they spared.
+  const bool is_current = sight.IsOf(notes.legs().back()) && log.cluster == sight.cluster &&
+                          log.life == sight.life &&
+                          log.attempt == core::AttemptOf(sight.image.epoch);
+  const Step spared =
+      is_current
+          ? StandingOf(notes, sight, Kinship::kLastLeg, "", [](const Note&) { return true; }).end
+          : 0;
+  const auto is_own = [&](const Note& each, std::uint64_t /*fingerprint*/ = 0) {
+    return HasStepOf(log, notes, each) ||
+           (each.fingerprint == 0 && each.step < spared && sight.IsOf(notes.LegOf(each)));
+  };
+  const auto place_of = [&](Step step) -> std::uint64_t {
+    return std::ranges::lower_bound(log.rows, step, {}, &dataset::ArchivedRow::step) -
+           log.rows.begin();
+  };
+  if (place_of(note.step + 1) == place_of(note.step))
+    return Fail(Code::kAlreadyFreed, "its archive lacks step {}", note.step);
+  if (log.shown.stream != outlet_->stream() || !is_own(note))
+    return refuse("has not followed the stream's last launch or rewind");
+  const Outlet::Extent extent = outlet_->extent().value();
+  return dataset::Dataset::Of(*archive, place_of(extent.first_step),
+                              place_of(extent.first_step + extent.records) - 1)
+      .map([&](const dataset::Dataset& dataset) { Add(dataset, false, is_own); });
+}
+
+void Departed::Add(const dataset::Dataset& dataset, bool is_live,
+                   const std::function<bool(const Note&, std::uint64_t)>& is_own) {
+  Supply& supply =
+      *supplies_.emplace(is_live ? supplies_.end() : supplies_.begin(), dataset, is_live);
+  for (std::size_t row = 0; row < dataset.rows(); ++row) {
+    const auto [step, fingerprint] = dataset.StepOf(row);
+    const Note* const note = outlet_->NoteAt(step);
+    if (note != nullptr && is_own(*note, fingerprint)) supply.rows[step] = row;
+  }
+}
+
+// An archive keeps times and their bounds in its first leg's units, which a file may not have.
+Status Departed::CheckUnits(const Header& header, std::size_t id, const Spot& spot) {
+  const std::string& name = header.variables[id].name;
+  if (spot.supply->checked.contains(name)) return {};
+  for (std::size_t other = 0; other < header.variables.size(); ++other) {
+    const Variable& each = header.variables[other];
+    if (other != id && TextOf(each.attributes, "bounds") != name &&
+        TextOf(each.attributes, "climatology") != name) {
       continue;
     }
-    const ArraySpec* const stored = reading_.dataset().VariableOf(each.name);
+    const ArraySpec* const stored =
+        spot.supply->reading.dataset().VariableOf(NameThen(header, other, spot.names));
     if (stored == nullptr || stored->units == TextOf(each.attributes, "units") ||
         !boost::icontains(stored->units, " since ")) {
       continue;
@@ -89,40 +177,55 @@ Status Departed::CheckUnits(const Header& header, const Variable& variable) {
     return Fail(Code::kConflict, "{} is kept in other units, {}. Open the archive's folder instead",
                 Quoted(each.name), Quoted(stored->units));
   }
-  checked_.insert(variable.name);
+  spot.supply->checked.insert(name);
   return {};
 }
 
-Result<bool> Departed::Read(const Variable& variable, Step first, std::size_t count,
+Result<bool> Departed::Read(const Header& header, std::size_t id, Step first, std::size_t count,
                             std::size_t every, Slab slab, Memory<std::byte> to) {
-  bool is_even = true;
-  for (std::size_t i = 0; i < count; ++i) {
-    const auto row = rows_.find(first + i * every);
-    if (row == rows_.end()) {
-      return Fail(Code::kAlreadyFreed, "step {} of {} has been freed or rewound, and {}",
-                  first + i * every, Quoted(stream_), why_gone_);
+  bool all_fit = true;
+  std::optional<std::size_t> tried_again_at;
+  for (std::size_t done = 0; done < count;) {
+    const Result<Spot> spot = SpotOf(first + done * every);
+    if (!spot) return Fail(spot.error());
+    std::size_t run = 1;
+    for (; done + run < count; ++run) {
+      const Note* const note = outlet_->NoteAt(first + (done + run) * every);
+      const std::optional<Spot> next = note != nullptr ? Known(*note) : std::nullopt;
+      if (!next || next->supply != spot->supply || next->row != spot->row + run * every ||
+          NameThen(header, id, next->names) != NameThen(header, id, spot->names)) {
+        break;
+      }
     }
-    is_even = is_even && row->second == rows_[first] + i * every;
-  }
-  if (!is_even) {
-    Result<bool> all_fit = true;
-    for (std::size_t i = 0; i < count && all_fit; ++i) {
-      std::byte* const data = to.data + i * slab.elements() * SizeOf(to.dtype);
-      all_fit = Read(variable, first + i * every, 1, 1, slab, {data, to.dtype}).map([&](bool fit) {
-        return fit && *all_fit;
-      });
+    const Memory<std::byte> rest{to.data + done * slab.elements() * SizeOf(to.dtype), to.dtype};
+    const Result<bool> fit = ReadRows(header, id, *spot, run, every, slab, rest);
+    if (fit) {
+      all_fit &= *fit;
+      done += run;
+    } else if (spot->supply->is_live && dataset::IsGone(fit.error()) &&
+               std::exchange(tried_again_at, done) != done) {
+      supplies_.clear();  // The archive may have taken it meanwhile.
+    } else {
+      return fit;
     }
-    return all_fit;
   }
+  return all_fit;
+}
 
-  const ArraySpec* const stored = reading_.dataset().VariableOf(variable.name);
+Result<bool> Departed::ReadRows(const Header& header, std::size_t id, const Spot& first,
+                                std::size_t count, std::size_t every, Slab slab,
+                                Memory<std::byte> to) {
+  if (const Status same = CheckUnits(header, id, first); !same) return Fail(same.error());
+  const Variable& variable = header.variables[id];
+  Reading& reading = first.supply->reading;
+  const ArraySpec* const stored = reading.dataset().VariableOf(NameThen(header, id, first.names));
   if (stored == nullptr || (stored->fixed && count > 1) ||
       !std::ranges::equal(std::span(stored->shape).subspan(stored->fixed ? 0 : 1),
                           variable.shape)) {
-    return Fail(Code::kConflict, "{} has no array that fits {}", Quoted(stream_),
+    return Fail(Code::kConflict, "{} has no array that fits {}", Quoted(outlet_->stream()),
                 Quoted(variable.name));
   }
-  std::vector start{rows_[first]};
+  std::vector start{first.row};
   std::vector counts{count};
   std::vector stride{static_cast<std::ptrdiff_t>(every)};
   for (std::size_t axis = 0; axis < slab.start.size(); ++axis) {
@@ -134,7 +237,7 @@ Result<bool> Departed::Read(const Variable& variable, Step first, std::size_t co
   const bool is_direct = to.dtype == stored->dtype;
   if (!is_direct)
     scratch_.resize(std::max(scratch_.size(), whole.elements() * SizeOf(stored->dtype)));
-  return reading_.Get(*stored, stored->fixed ? slab : whole, is_direct ? to.data : scratch_.data())
+  return reading.Get(*stored, stored->fixed ? slab : whole, is_direct ? to.data : scratch_.data())
       .map([&] {
         return is_direct || Convert({scratch_.data(), stored->dtype}, to, whole.elements());
       });

@@ -69,17 +69,19 @@ Status File::Resume() {
   }
   if (stub.stream.empty()) return {};
   if (Status bound = Bind(); !bound) return bound;
-  const Note* const last = outlet_->notes().LastOf(stub.id);
-  if (last == nullptr) return {};
-  sent_end_ = next_ = last->record + 1;
+  const std::optional<Outlet::Extent>& extent = outlet_->extent();
+  if (!extent) return {};
+  sent_end_ = next_ = extent->records;
   arrears_.DropBefore(next_);
   arrears_.Pay(Arrears::kFixed, {fixed_.size()});
-  first_step_ = last->step - last->record;
+  first_step_ = extent->first_step;
   if (!IsOneStep()) records_ = next_;
+  definitions_at_opening_ = definitions_;
+  const Note* const last = outlet_->LastNote();
+  if (last == nullptr) return {};
   if (IsOneStep() || outlet_->IsUnderWay()) frozen_ = last->variables;
   // One process and ranks that share the file do not digest them alike.
   if (frozen_ == fixed_.size()) frozen_values_ = last->fixed_values;
-  definitions_at_opening_ = definitions_;
   return {};
 }
 
@@ -297,8 +299,7 @@ Result<bool> File::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
 }
 
 const Note* File::NoteOf(std::uint64_t index) const {
-  const Note* const note = first_step_ ? outlet_->notes().Find(*first_step_ + index) : nullptr;
-  return note != nullptr && note->file == place_.stub().id ? note : nullptr;
+  return first_step_ ? outlet_->NoteAt(*first_step_ + index) : nullptr;
 }
 
 std::optional<Values> File::Remembered(std::uint64_t index, std::size_t id) const {
@@ -459,8 +460,7 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
   note.coverage = Encode(NotedCoverage{coverage, usual_.emplace(usual.Common(coverage))});
   if (Status kept = Agreed(KeepFixed()); !kept) return kept;
   // A restart begins with its checkpoint's state, which the stream may have already.
-  const Result<bool> is_repeat =
-      next_ == 0 && !first_step_ ? outlet_->EndsWith(note, place_.stub().archive) : false;
+  const Result<bool> is_repeat = next_ == 0 && !first_step_ ? outlet_->EndsWith(note) : false;
   if (!is_repeat) return Fail(is_repeat.error());
   if (*is_repeat) {
     ++next_;
@@ -472,8 +472,8 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
         first_step_ ? std::optional(*first_step_ + next_) : std::nullopt;
     const bool overwrites = !has_begun_ && next_ < sent_end_;
     if (overwrites) arrears_ = ArrearsAfterRewind();
-    const Result<Step> begun = outlet_->Begin({note, step, overwrites, place_.ArchiveFor(tile_),
-                                               shares_ && shares_->keeps_all() ? nullptr : team()});
+    const Result<Step> begun = outlet_->Begin(
+        {note, step, overwrites, shares_ && shares_->keeps_all() ? nullptr : team()});
     if (!begun) return Fail(begun.error());
     if (Status told = Agreed(place_.Announce(tile_, true)); !told) return told;
     first_step_ = *begun - next_;
@@ -582,7 +582,9 @@ Status File::Save(Occasion occasion) {
               .and_then([&] { return Agreed(KeepFixed()); })
               .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); })
               .and_then([&] { return NoteArrears(occasion); })
-              .and_then([&] { return SaveHeldRecord(occasion); });
+              .and_then([&] { return SaveHeldRecord(occasion); })
+              .and_then(
+                  [&] { return occasion == Occasion::kClose ? Agreed(place_.Sync()) : Status(); });
   return saved ? saved : Break(saved.error());
 }
 
@@ -610,7 +612,7 @@ Status File::Close(bool thread_may_be_failing) {
 
 // The file may yet be opened again, and get a record that carries them.
 void File::TellWhatIsUnsent() {
-  const Note* const last = outlet_ != nullptr ? outlet_->notes().LastOf(place_.stub().id) : nullptr;
+  const Note* const last = outlet_ != nullptr ? outlet_->LastNote() : nullptr;
   const std::string skeleton = Quoted(place_.SkeletonPath().native());
   if (last == nullptr && next_ > 0) return place_.Tell(kUnsent, Weight::kNone);  // A repeat.
   if (last == nullptr) {

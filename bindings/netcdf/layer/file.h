@@ -83,9 +83,8 @@ class File {
   [[nodiscard]] Result<bool> WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
                                          Memory<const std::byte> from);
   [[nodiscard]] Result<bool> ReadSent(std::size_t id, Slab slab, Memory<std::byte> to);
-  [[nodiscard]] Result<bool> ReadDeparted(const Variable& variable, std::uint64_t first,
-                                          std::size_t count, std::size_t every, Slab slab,
-                                          Memory<std::byte> to);
+  [[nodiscard]] Result<bool> ReadDeparted(std::size_t id, std::uint64_t first, std::size_t count,
+                                          std::size_t every, Slab slab, Memory<std::byte> to);
   [[nodiscard]] Status NoteEcho(std::uint64_t index, std::size_t id, Slab slab,
                                 Memory<const std::byte> from);
   [[nodiscard]] Result<Record*> Begun(std::uint64_t index);

@@ -52,7 +52,7 @@ Status File::CheckNoGap(std::uint64_t index) {
 
 Status File::CheckNothingIsBlanked(Record& record, Coverage coverage) {
   const auto refuse = [&](const std::string& what, std::size_t id) {
-    const Step step = first_step_ ? *first_step_ + next_ : outlet_->notes().End();
+    const Step step = first_step_ ? *first_step_ + next_ : outlet_->EndOfStream();
     return Fail(Code::kConflict,
                 "only part of {} is written again, so values of {} would become fill values. A "
                 "step cannot be changed, but only replaced as by a restart, which writes all of "
@@ -123,10 +123,10 @@ Coverage File::UsualCoverage(const Coverage& own) const {
   if (usual_) return *usual_;
   if (const Note* const before = next_ > 0 ? NoteOf(next_ - 1) : nullptr)
     return CoverageIn(*before).usual;
-  const std::vector<Note>& all = outlet_->notes().all();
-  const bool is_alike = next_ == 0 && !first_step_ && !IsOneStep() && !all.empty() &&
-                        all.back().variables == own.variables;
-  return is_alike ? CoverageIn(all.back()).usual : own;
+  const Note* const last = outlet_->LastNoteOfStream();
+  const bool is_alike = next_ == 0 && !first_step_ && !IsOneStep() && last != nullptr &&
+                        last->variables == own.variables;
+  return is_alike ? CoverageIn(*last).usual : own;
 }
 
 }  // namespace sluice::netcdf

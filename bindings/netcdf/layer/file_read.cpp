@@ -8,7 +8,7 @@ Result<bool> File::ReadSent(std::size_t id, Slab slab, Memory<std::byte> to) {
   const Variable& variable = header_.variables[id];
   if (!variable.has_records) {
     if (!IsOneStep() || place_.stub().stream.empty()) return fixed_[id].Read(variable, slab, to);
-    return ReadDeparted(variable, 0, 1, 1, slab, to);
+    return ReadDeparted(id, 0, 1, 1, slab, to);
   }
   if (const Note* const last = NoteOf(slab.start[0] + (slab.count[0] - 1) * slab.Stride(0))) {
     if (const Status stands = outlet_->CheckStands(last->step); !stands)
@@ -22,7 +22,7 @@ Result<bool> File::ReadSent(std::size_t id, Slab slab, Memory<std::byte> to) {
     const Memory<std::byte> rest{to.data + i * inner.elements() * SizeOf(to.dtype), to.dtype};
     std::optional<Values> noted = Remembered(index, id);
     if (!noted) {
-      return ReadDeparted(variable, index, slab.count[0] - i, slab.Stride(0), inner, rest)
+      return ReadDeparted(id, index, slab.count[0] - i, slab.Stride(0), inner, rest)
           .map([&](bool fit) { return fit && all_fit; });
     }
     all_fit &= noted->Read(variable, inner, rest);
@@ -30,7 +30,7 @@ Result<bool> File::ReadSent(std::size_t id, Slab slab, Memory<std::byte> to) {
   return all_fit;
 }
 
-Result<bool> File::ReadDeparted(const Variable& variable, std::uint64_t first, std::size_t count,
+Result<bool> File::ReadDeparted(std::size_t id, std::uint64_t first, std::size_t count,
                                 std::size_t every, Slab slab, Memory<std::byte> to) {
   const Stub& stub = place_.stub();
   if (stub.tiles > 1) {
@@ -38,18 +38,12 @@ Result<bool> File::ReadDeparted(const Variable& variable, std::uint64_t first, s
                 ShellWord("sluice:" + stub.stream));
   }
   if (!first_step_ || NoteOf(first) == nullptr) {
-    return Fail(Code::kRewound, "its record {}, counting from 0, is no longer a step of {}", first,
-                Quoted(stub.stream));
+    return Fail(Code::kRewound,
+                "its record {}, counting from 0, is no longer a step of {}, which has been rewound",
+                first, Quoted(stub.stream));
   }
-  if (!departed_) {
-    Result<Departed> opened =
-        Departed::Of(*outlet_, {stub.stream, stub.archive, *first_step_, *first_step_ + next_ - 1});
-    if (!opened) return Fail(opened.error());
-    departed_ = std::move(*opened);
-  }
-  if (const Status same = departed_->CheckUnits(header_, variable); !same)
-    return Fail(same.error());
-  return departed_->Read(variable, *first_step_ + first, count, every, slab, to);
+  if (!departed_) departed_.emplace(*outlet_, std::bind_front(&Place::StoresFor, &place_));
+  return departed_->Read(header_, id, *first_step_ + first, count, every, slab, to);
 }
 
 }  // namespace sluice::netcdf

@@ -22,15 +22,18 @@ fs::path InJoinedFolder(const fs::path& path) {
   return JoinedFolder(path.parent_path()) / path.filename();
 }
 
-// Words for people come first, up to a NUL.
-Result<Stub> ReadStub(const fs::path& path) {
-  return ReadBytes(path).and_then([&](const Bytes& bytes) -> Result<Stub> {
-    const auto words_end = std::ranges::find(bytes, std::byte{0});
-    if (words_end != bytes.end()) {
-      if (Result<Stub> stub = Decode<Stub>({words_end + 1, bytes.end()})) return stub;
-    }
-    return Fail(Code::kSystem, "its stub, {}, is damaged", Quoted(path.native()));
-  });
+// A program writes through a link, even one that leads to nothing yet.
+fs::path WithoutLastLink(const fs::path& given) {
+  constexpr int kMostLinks = 40;
+  fs::path path = given;
+  std::error_code error;
+  for (int links = 0; fs::is_symlink(path, error); ++links) {
+    const fs::path target = path.parent_path() / fs::read_symlink(path, error);
+    path = fs::weakly_canonical(target.parent_path(), error) / target.filename();
+    if (error || links == kMostLinks) return given;
+  }
+  // No stub must take the place of a device.
+  return fs::exists(path, error) && !fs::is_regular_file(path, error) ? given : path;
 }
 
 // Of its length and its two ends, since a program may close a long file after each record.
@@ -78,9 +81,11 @@ fs::path AbsolutePathOf(std::string_view typed) {
   return error ? fs::path() : folder / path.filename();
 }
 
-Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, Access access) {
+Result<std::optional<Place>> Place::Of(Process& process, const fs::path& given, Access access) {
   const Settings& settings = process.settings();
-  const Rule* const rule = path.empty() ? nullptr : settings.RuleFor(path);
+  const fs::path path = WithoutLastLink(given);
+  const Rule* rule = path.empty() ? nullptr : settings.RuleFor(given);
+  if (rule == nullptr && path != given) rule = settings.RuleFor(path);
   if (access == Access::kCreate) {
     if (rule == nullptr) return std::nullopt;
     // The files of a named stream may lie in several folders.
@@ -92,8 +97,9 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
   }
 
   const bool is_stub = IsStub(path);
+  std::error_code error;
   const bool has_stub = access == Access::kChange && rule != nullptr && settings.keeps_files &&
-                        IsStub(StubBeside(path));
+                        fs::exists(path, error) && IsStub(StubBeside(path));
   if (!is_stub && !has_stub) return std::nullopt;
   Result<Stub> stub = ReadStub(is_stub ? path : StubBeside(path));
   if (!stub) return Fail(stub.error());
@@ -102,7 +108,9 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& path, A
   if (access == Access::kRead) {
     if (rule != nullptr) process.Tell({"read " + rule->pattern, path, rule->pattern});
     const Rule* const own = settings.RuleFor(stub->path);
-    return Place(process, own != nullptr ? *own : Rule(), std::move(*stub), access);
+    Place place(process, own != nullptr ? *own : Rule(), std::move(*stub), access);
+    if (place.stub_.path != path) place.found_at_ = path;
+    return place;
   }
   // A copy of a run's folder must not rewind the original's stream.
   if (stub->path != path) {
@@ -127,7 +135,23 @@ fs::path Place::StubPath() const {
   return stub_.is_beside_file ? StubBeside(stub_.path) : fs::path(stub_.path);
 }
 
-fs::path Place::SkeletonPath() const { return SkeletonOf(stub_); }
+// Where that is now, if it was copied or moved along with the stub.
+fs::path Place::Moved(const fs::path& path) const {
+  if (found_at_.empty() || path.empty()) return path;
+  const fs::path moved =
+      (found_at_.parent_path() / path.lexically_relative(fs::path(stub_.path).parent_path()))
+          .lexically_normal();
+  std::error_code error;
+  return fs::exists(moved, error) ? moved : path;
+}
+
+fs::path Place::SkeletonPath() const { return Moved(SkeletonOf(stub_)); }
+
+std::vector<fs::path> Place::StoresFor(const std::string& noted) const {
+  const fs::path store = noted.empty() ? stub_.archive : noted;
+  if (store.empty()) return {};
+  return {Moved(store), store};
+}
 
 fs::path Place::PathOfWhole(const Tile& tile) const {
   fs::path path = tile.splits.empty() ? fs::path(stub_.path) : JoinedPath(stub_.path);
@@ -148,10 +172,11 @@ std::string Place::ArchiveFor(const Tile& tile) const {
 Status Place::Prepare(const Team* team) {
   if (team != nullptr) {
     rank_ = team->rank();
-    stub_.id = Decode<std::string>(team->Broadcast(Encode(stub_.id))).value();
+    // Another host's cache may have an older one.
+    stub_ = Decode<Stub>(team->Broadcast(Encode(stub_))).value();
   }
   Status ready = access_ == Access::kCreate && rank_ == 0 ? PrepareNewFile() : Status();
-  if (access_ == Access::kChange && rank_ == 0 && stub_.is_beside_file) ready = ReopenKeptFile();
+  if (access_ == Access::kChange && rank_ == 0) ready = OpenStub();
   return team != nullptr ? team->Agree(ready) : ready;
 }
 
@@ -167,7 +192,16 @@ Status Place::PrepareNewFile() const {
       .and_then([&] { return MakeOwnFolder(stub_.notes_folder); });
 }
 
-Status Place::ReopenKeptFile() {
+Status Place::OpenStub() {
+  return (stub_.is_beside_file ? CheckKeptFile() : Status())
+      .and_then([&] { return StubFile::Open(StubPath(), stub_); })
+      .and_then([&](StubFile file) {
+        file_ = std::make_shared<StubFile>(std::move(file));
+        return stub_.is_beside_file ? WriteStub() : Status();
+      });
+}
+
+Status Place::CheckKeptFile() {
   const Digest inode = InodeOf(stub_.path);
   if (stub_.contents != Digest() ? ContentsOf(stub_.path) != stub_.contents
                                  : inode != stub_.inode) {
@@ -178,7 +212,7 @@ Status Place::ReopenKeptFile() {
   }
   stub_.contents = {};
   stub_.inode = inode;
-  return WriteStub();
+  return {};
 }
 
 void Place::NoteClosed() const {
@@ -194,21 +228,44 @@ Status Place::ReplaceOldFile() {
   std::error_code ignored;
   if (IsStub(StubPath())) {
     const Result<Stub> old = ReadStub(StubPath());
-    if (old && !old->is_beside_file && old->path == stub_.path && CheckOwn(StubPath()))
+    // Copies of a stub share its skeleton, so that stays if it has anything to show.
+    if (old && !old->is_beside_file && old->path == stub_.path && old->stream.empty() &&
+        old->kept_variables == 0 && CheckOwn(StubPath())) {
       fs::remove(SkeletonOf(*old), ignored);
+    }
   }
   if (!stub_.is_beside_file) fs::remove(StubBeside(stub_.path), ignored);
-  return WriteStub();
+  return StubFile::Create(StubPath(), stub_).map([&](StubFile file) {
+    file_ = std::make_shared<StubFile>(std::move(file));
+  });
 }
 
 Status Place::NoteKept(std::uint64_t variables) {
+  if (file_) file_->NoteChanged(SkeletonPath());
   return std::exchange(stub_.kept_variables, variables) == variables ? Status() : WriteStub();
 }
 
+Status Place::NoteUnsent(Bytes unsent) {
+  stub_.unsent = std::move(unsent);
+  return WriteStub();
+}
+
 Result<Outlet*> Place::OutletFor(const Tile& tile) {
+  const auto open = [&](Address address) {
+    address.old_store = Moved(stub_.archive);
+    return process_->channels()
+        .For(*process_, std::move(address))
+        .and_then([&](std::shared_ptr<Channel> channel) {
+          return Outlet::Of(std::move(channel), stub_, file_, !found_at_.empty());
+        })
+        .map([&](std::shared_ptr<Outlet> own) { return (outlet_ = std::move(own)).get(); });
+  };
   if (access_ == Access::kRead) {
-    return Outlet::Of(*process_, stub_.stream, stub_.notes_folder, stub_.tile, stub_.tiles, true)
-        .map([&](std::unique_ptr<Outlet> own) { return (onlooker_ = std::move(own)).get(); });
+    // The notes go with the skeleton.
+    const fs::path notes = Notes::PathOf(stub_.notes_folder, stub_.stream, stub_.tile);
+    const fs::path found = SkeletonPath() != SkeletonOf(stub_) ? Moved(notes) : notes;
+    return open(
+        {stub_.stream, found.parent_path(), Address::Role::kReader, stub_.tile, stub_.tiles});
   }
   bool is_new = stub_.stream.empty();
   if (is_new) stub_.stream = rule_.stream.empty() ? StreamOfPath(PathOfWhole(tile)) : rule_.stream;
@@ -218,22 +275,19 @@ Result<Outlet*> Place::OutletFor(const Tile& tile) {
     stub_.notes_folder = OwnFolderIn(HomeOf(folder));
     if (Status made = MakeOwnFolder(stub_.notes_folder); !made) return Fail(made.error());
   }
-  if (const fs::path archives = process_->settings().archives; !archives.empty()) {
-    const std::string archive = archives / ArchiveFor(tile);
-    is_new |= std::exchange(stub_.archive, archive) != archive;
-  }
   is_new |= std::exchange(stub_.tile, tile.number) != tile.number;
   is_new |= std::exchange(stub_.tiles, tile.count) != tile.count;
-  if (rank_ > 0) {
-    return process_->OutletFor(stub_.stream, stub_.notes_folder, rank_, 1)
-        .and_then(
-            [](Outlet* outlet) { return outlet->FollowFirstRank().map([&] { return outlet; }); });
-  }
+  const fs::path archives = process_->settings().archives;
+  const fs::path store =
+      archives.empty() ? archives : (archives / ArchiveFor(tile)).lexically_normal();
+  if (rank_ > 0)
+    return open({stub_.stream, stub_.notes_folder, Address::Role::kFollower, rank_, 1, store});
   return process_->CheckSomeoneReads({&stub_.stream, 1})
       .and_then([&] { return is_new ? WriteStub() : Status(); })
       .and_then([&] { return Announce(tile, false); })
       .and_then([&] {
-        return process_->OutletFor(stub_.stream, stub_.notes_folder, tile.number, tile.count);
+        return open({stub_.stream, stub_.notes_folder, Address::Role::kWriter, tile.number,
+                     tile.count, store});
       });
 }
 
@@ -256,14 +310,6 @@ void Place::TellOfFailure(std::string_view topic, std::string text) const {
   if (access_ != Access::kRead) process_->TellOfFailure(topic, stub_.path, std::move(text));
 }
 
-Status Place::WriteStub() const {
-  if (rank_ > 0) return {};
-  const std::string words = fmt::format("{}\nThis file's records went to Sluice.\nstream: {}\n{}",
-                                        kStubMagic, Escaped(stub_.stream), '\0');
-  Bytes bytes(words.size());
-  std::ranges::copy(std::as_bytes(std::span(words)), bytes.begin());
-  std::ranges::copy(Encode(stub_), std::back_inserter(bytes));
-  return WriteBytes(StubPath(), bytes, Writing::kReplace);
-}
+Status Place::WriteStub() const { return file_ ? file_->Write(stub_) : Status(); }
 
 }  // namespace sluice::netcdf

@@ -1,29 +1,13 @@
-// A diverted file on disk, and its stream. At its path stays a stub, which is no valid netCDF, so
-// that no program takes it for an empty result. Its definitions and fixed values are in a skeleton.
+// A diverted file on disk: its stub, its skeleton and its stream.
 #pragma once
 
 #include "layer/outlet.h"
+#include "layer/process.h"
+#include "layer/team.h"
 #include "layer/tiles.h"
 #include "layer/view.h"
 
 namespace sluice::netcdf {
-
-struct Stub {
-  std::string id;  // Drawn when the file is created.
-  std::string path;
-  std::string notes_folder;
-  std::string stream{};              // Empty until its first record is complete.
-  std::uint64_t kept_variables = 0;  // The skeleton has the fixed values of so many.
-  bool is_beside_file = false;       // The real file is written too, and is the skeleton.
-  // Such a file is known by its contents while it is closed, and otherwise by its inode.
-  Digest contents{};
-  Digest inode{};
-  Rank tile = 0;  // A program that reads the file may lack the rule that tells.
-  std::uint32_t tiles = 1;
-  std::string archive{};               // Of the last launch that had one.
-  std::string own_folder{kOwnFolder};  // The name of its account's, beside `path`.
-  Bytes unsent{};                      // As Arrears.
-};
 
 // With its folder's links resolved. Empty for a URL.
 [[nodiscard]] fs::path AbsolutePathOf(std::string_view typed);
@@ -32,8 +16,8 @@ class Place {
  public:
   enum class Access { kCreate, kChange, kRead };
 
-  // None if that file is not for Sluice. It changes nothing.
-  [[nodiscard]] static Result<std::optional<Place>> Of(Process& process, const fs::path& path,
+  // None if that file is not for Sluice. It changes nothing, and follows a link.
+  [[nodiscard]] static Result<std::optional<Place>> Of(Process& process, const fs::path& given,
                                                        Access access);
 
   // For a stream or an archive that is read by its name. It has no files.
@@ -46,6 +30,8 @@ class Place {
   [[nodiscard]] Access access() const { return access_; }
   [[nodiscard]] fs::path StubPath() const;
   [[nodiscard]] fs::path SkeletonPath() const;
+  // As Departed::StoresFor.
+  [[nodiscard]] std::vector<fs::path> StoresFor(const std::string& noted) const;
   [[nodiscard]] std::string ArchiveFor(const Tile& tile) const;
 
   // Such a file may be the program's account of its failure.
@@ -57,12 +43,14 @@ class Place {
   [[nodiscard]] Status Prepare(const Team* team);
   // Once the skeleton of a new file is there.
   [[nodiscard]] Status ReplaceOldFile();
-  [[nodiscard]] const Bytes& unsent() const { return stub_.unsent; }
-  [[nodiscard]] Status NoteUnsent(Bytes unsent) {
-    stub_.unsent = std::move(unsent);
-    return WriteStub();
-  }
+  // Whenever the skeleton has been written.
   [[nodiscard]] Status NoteKept(std::uint64_t variables);
+  // What the next opening must know of the values that have not left.
+  [[nodiscard]] const Bytes& unsent() const { return stub_.unsent; }
+  [[nodiscard]] Status NoteUnsent(Bytes unsent);
+  // Makes the stub and the skeleton outlast a power cut. So does the outlet's Flush.
+  [[nodiscard]] Status Sync() const { return file_ ? file_->Sync() : Status(); }
+  // Once. It lasts as long as this does.
   [[nodiscard]] Result<Outlet*> OutletFor(const Tile& tile);
 
   // Once the skeleton is.
@@ -83,7 +71,9 @@ class Place {
 
   [[nodiscard]] fs::path PathOfWhole(const Tile& tile) const;
   [[nodiscard]] Status PrepareNewFile() const;
-  [[nodiscard]] Status ReopenKeptFile();
+  [[nodiscard]] Status OpenStub();
+  [[nodiscard]] Status CheckKeptFile();
+  [[nodiscard]] fs::path Moved(const fs::path& path) const;
   [[nodiscard]] Status WriteStub() const;
 
   Process* process_;
@@ -92,8 +82,10 @@ class Place {
   Access access_;
   std::string opening_ = DrawRunName();
   bool was_opened_in_failure_ = false;
-  Rank rank_ = 0;                     // In its team.
-  std::shared_ptr<Outlet> onlooker_;  // Of a file that is only read.
+  Rank rank_ = 0;                   // In its team.
+  fs::path found_at_;               // Only of a stub that has been copied or moved.
+  std::shared_ptr<StubFile> file_;  // Only for the rank that writes it.
+  std::shared_ptr<Outlet> outlet_;
   std::shared_ptr<View> view_;
 };
 

@@ -8,7 +8,6 @@
 #include "client/archive_calls.h"
 #include "core/streams/portable.h"
 #include "dataset/cluster_name.h"
-#include "layer/outlet.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -60,17 +59,6 @@ Result<std::string> Process::ClusterName() {
       .map([&](const std::string& name) { return settings_.cluster = name; });
 }
 
-Result<Outlet*> Process::OutletFor(const std::string& stream, const fs::path& notes_folder,
-                                   Rank tile, std::uint32_t tiles) {
-  const std::pair key(stream, tile);
-  if (!outlets_.contains(key)) {
-    auto outlet = Outlet::Of(*this, stream, notes_folder, tile, tiles, false);
-    if (!outlet) return Fail(outlet.error());
-    outlets_[key] = std::move(*outlet);
-  }
-  return outlets_[key].get();
-}
-
 Status Process::CheckSomeoneReads(std::span<const std::string> streams) {
   const Result<const Client*> client = Connected();
   if (!client) return Fail(client.error());
@@ -105,15 +93,11 @@ void Process::TellOfFailure(std::string_view topic, const std::string& path,
         Remark::Weight::kFailure, std::move(text)});
 }
 
-void Process::GoOn() {
-  for (const auto& outlet : std::views::values(outlets_)) {
-    if (const Status sealed = outlet->Confirm(); !sealed) Say(sealed.error().message);
-  }
-}
+void Process::GoOn() { channels_.Confirm(); }
 
 void Process::End(bool has_succeeded) {
   has_succeeded_ = has_succeeded;
-  for (const auto& outlet : std::views::values(outlets_)) outlet->End(has_succeeded);
+  channels_.End(has_succeeded);
 }
 
 }  // namespace sluice::netcdf

@@ -3,16 +3,13 @@
 
 #include <sys/types.h>
 
-#include <map>
-#include <memory>
 #include <optional>
 
+#include "layer/channel.h"
 #include "settings/launch.h"
 #include "sluice/client.h"
 
 namespace sluice::netcdf {
-
-class Outlet;
 
 // To standard error.
 void Say(const std::string& line);
@@ -34,9 +31,7 @@ class Process {
   [[nodiscard]] Result<const Client*> Connected();
   // As dataset::ClusterName.
   [[nodiscard]] Result<std::string> ClusterName();
-  // They last until the process ends, since a file may be opened again.
-  [[nodiscard]] Result<Outlet*> OutletFor(const std::string& stream, const fs::path& notes_folder,
-                                          Rank tile, std::uint32_t tiles);
+  [[nodiscard]] Channels& channels() { return channels_; }
   // Fails unless a group is named, or one of these streams has a subscriber that skips nothing.
   [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
 
@@ -62,7 +57,7 @@ class Process {
   std::string name_ = DrawRunName();
   std::optional<bool> has_succeeded_;  // Once it is exiting.
   std::optional<Client> client_;
-  std::map<std::pair<std::string, Rank>, std::unique_ptr<Outlet>> outlets_;
+  Channels channels_;
 };
 
 }  // namespace sluice::netcdf

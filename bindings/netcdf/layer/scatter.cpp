@@ -24,7 +24,7 @@ Dims IndexOf(std::uint64_t element, std::span<const std::uint64_t> shape) {
 }
 
 // Without what later ones overwrite, and in the order of their values.
-std::vector<Stored> Standing(const std::vector<Stored>& all) {
+std::vector<Stored> Uncovered(const std::vector<Stored>& all) {
   std::vector<Stored> standing;
   std::map<std::uint64_t, std::uint64_t> later;  // Disjoint runs: the first of each, by its end.
   for (const auto& [run, offset] : all | std::views::reverse) {
@@ -197,7 +197,7 @@ Result<std::shared_ptr<const Plan>> Scatter::PlanOf(const Variable& variable, Pl
     for (const Entry& entry : entries_) {
       ForEachRunOf(variable, entry, [&](Run run, std::uint64_t at) { all.push_back({run, at}); });
     }
-    if (overlaps) all = Standing(all);
+    if (overlaps) all = Uncovered(all);
     return all;
   };
   Boxes boxes(variable,

@@ -22,25 +22,39 @@ long double RoundingOf(const Time& time, const dataset::TimeScale& scale) {
   return 0.5L + share * std::abs(time.value()) * scale.unit_ns / 1e6L;
 }
 
+std::optional<double> NumberOf(const Variable& variable, std::string_view name) {
+  const Attribute* const found = FindAttribute(variable.attributes, name);
+  if (found == nullptr || found->numbers.empty()) return std::nullopt;
+  double number = 0;
+  std::ignore = Convert({found->numbers.data(), found->dtype},
+                        {reinterpret_cast<std::byte*>(&number), DType::kFloat64}, 1);
+  return number;
+}
+
 }  // namespace
 
 Time TimeOf(const Variable& variable, ByteView element) {
   double value = 0;
   std::ignore = Convert({element.data(), variable.dtype},
                         {reinterpret_cast<std::byte*>(&value), DType::kFloat64}, 1);
-  Time time{std::bit_cast<std::uint64_t>(value), TextOf(variable.attributes, "units")};
+  const double unpacked = value * NumberOf(variable, "scale_factor").value_or(1) +
+                          NumberOf(variable, "add_offset").value_or(0);
+  Time time{std::bit_cast<std::uint64_t>(unpacked), TextOf(variable.attributes, "units")};
+  time.stored_bits.value = std::bit_cast<std::uint64_t>(value);
   for (const char* const name : {"calendar", "month_lengths", "leap_year", "leap_month"}) {
     if (const Attribute* const found = FindAttribute(variable.attributes, name))
       time.calendar.push_back(*found);
   }
-  time.is_packed = FindAttribute(variable.attributes, "scale_factor") != nullptr ||
-                   FindAttribute(variable.attributes, "add_offset") != nullptr;
   time.is_float32 = variable.dtype == DType::kFloat32;
   return time;
 }
 
 std::partial_ordering OrderOf(const Time& one, const Time& other) {
-  if (one.units == other.units) return one.value() <=> other.value();
+  const auto beside = [](const Time& own, const Time& compared) {
+    return compared.is_packed && !own.is_packed ? std::bit_cast<double>(own.stored_bits.value)
+                                                : own.value();
+  };
+  if (one.units == other.units) return beside(one, other) <=> beside(other, one);
   const Result<dataset::TimeScale> mine = ScaleOf(one);
   const Result<dataset::TimeScale> theirs = ScaleOf(other);
   if (one.is_packed || other.is_packed || !mine || !theirs || mine->calendar != theirs->calendar)

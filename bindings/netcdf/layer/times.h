@@ -4,6 +4,7 @@
 #include <bit>
 #include <compare>
 
+#include "base/codec.h"
 #include "layer/header.h"
 
 namespace sluice::netcdf {
@@ -12,8 +13,9 @@ struct Time {
   std::uint64_t bits = 0;  // Of a double.
   std::string units{};
   std::vector<Attribute> calendar{};
-  bool is_packed = false;
+  bool is_packed = false;  // Only in the notes of release 0.6.0, which did not unpack it.
   bool is_float32 = false;
+  Unsaved<std::uint64_t> stored_bits{};  // As the file has it, for a comparison with such a note.
 
   [[nodiscard]] double value() const { return std::bit_cast<double>(bits); }
 };

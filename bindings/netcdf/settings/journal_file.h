@@ -15,13 +15,18 @@ namespace fs = std::filesystem;
 
 enum class Writing { kAppend, kReplace };
 
+// A file that is open for appending ignores the offset. False leaves errno.
+[[nodiscard]] bool WriteAt(int file, ByteView bytes, std::uint64_t offset);
 // Creates the folder too. A replacement is seen whole or not at all.
 [[nodiscard]] Status WriteBytes(const fs::path& path, ByteView bytes, Writing how);
-// A missing file is empty.
-[[nodiscard]] Result<Bytes> ReadBytes(const fs::path& path);
+// From that byte on. A missing file is empty.
+[[nodiscard]] Result<Bytes> ReadBytes(const fs::path& path, std::uint64_t from = 0);
+// Makes what has been written to it outlast a power cut, but not its name.
+[[nodiscard]] Status SyncFile(const fs::path& path);
 
 void AppendFrame(ByteView item, Bytes& to);
-// Stops at one that a crash has cut short.
+inline constexpr std::size_t kFrameHeadBytes = 16;
+// Passes over whatever lies between them, such as one that a crash has cut short.
 [[nodiscard]] std::vector<ByteView> FramesOf(ByteView bytes);
 
 template <class Item>
@@ -42,6 +47,17 @@ template <class Item>
     items.push_back(std::move(*item));
   }
   return items;
+}
+
+// For an item from before T gained fields, which had only so many.
+template <class T>
+[[nodiscard]] Result<T> DecodeEarlier(ByteView item, std::size_t fields) {
+  Bytes whole(item.begin(), item.end());
+  const T defaults{};
+  boost::pfr::for_each_field(defaults, [&](const auto& field, std::size_t place) {
+    if (place >= fields) codec::Writer(whole).Write(field);
+  });
+  return Decode<T>(whole);
 }
 
 // Safe as a file's name, whatever `text` is.

@@ -1,17 +1,6 @@
-"""The unfinished step that a failed model left is aborted before its restart.
+"""A record that was never delivered does not count, also once `sluice abort` has freed its step."""
 
-Record 2 was closed during an exception, and never delivered. `sluice abort` is the manual's way to
-be rid of such a step. The restart should find two records, as it does if the step is still there.
-It finds three, with the time of the one that no reader ever got, and appends behind it. So time 3
-is missing from the stream, and `sluice run` exits with 0.
-
-Cause: `Notes::Reconcile` (bindings/netcdf/layer/notes.cpp) drops a note that is in doubt or unsaved
-only if its step is live and unfinished, or lies beyond `image.end`, which counts aborted steps.
-
-Rule: such a note stands only if the cluster says that its step was complete.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import firsts, in_stream, launch, stream_of
 
 FAILS = "with create() as file: write(file, 0, 1); write(file, 1, 2); write(file, 2, 3, 'u'); 1 / 0"
@@ -23,7 +12,6 @@ with reopen() as file:
 """
 
 
-@open_bug("aborted_record_counts_as_saved")
 def test_aborted_record_counts_as_saved(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     assert "not delivered" in launch(FAILS).err

@@ -2,26 +2,16 @@
 
 from pathlib import Path
 
-from lab import MIB, SLUICE, Lab, expect, open_bug, run
+from lab import MIB, SLUICE, Lab, expect, run
 
 FILES = 100
 GRID = 4 * MIB
 
 
-@open_bug("closed_files_keep_their_grids")
 def test_closed_files_keep_their_grids(lab: Lab, trigger: bool) -> None:
-    """A rank holds two records, and nothing of a file that it has closed.
+    """A rank's memory does not grow with the files that it has closed.
 
-    A model writes 100 dated files, each with a grid of 4 MiB, and closes each before the next. Its
-    peak should be about 35 MiB, as it is with the rule `stream =`. It is 430 MiB, and grows by one
-    grid for each file until the host has no more: a year of daily files with a grid of 100 MiB
-    takes 36 GiB. Nothing warns of it.
-
-    Cause: bindings/netcdf/layer/process.cpp, Process::OutletFor, keeps each file's Outlet until the
-    program ends, and File::Close leaves its Writer open. That writer has a copy of the fixed arrays
-    (src/client/states/fixed_pieces.h), though a reopened file gives them again (File::Send).
-
-    Rule: when a stream's last open file is closed, the rank keeps nothing that grows with the data.
+    A model writes 100 dated files, each with a grid of 4 MiB, and closes each before the next.
     """
     lab.up("--memory", "320MiB")
     source = Path(__file__).with_name("dated.c")

@@ -1,18 +1,9 @@
-"""The stub in a copy of a run's folder gives the values of the experiment that went on in the
-original folder, and not those of the copy's own archive.
-
-Cause: Place::Of in bindings/netcdf/layer/place.cpp compares the stub's recorded path with its real
-one only for a change. For a read it follows the recorded absolute paths of the skeleton, the notes
-and the archive, which are the original's.
-
-Rule: a stub finds its notes and its archive relative to where it is now. One that is not where it
-was written never reads through the old place without proof that those records are still its own.
-"""
+"""The stub in a copy of a run's folder gives the copy's own values, not a later experiment's."""
 
 import sys
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run, shell
+from lab import SLUICE, Lab, expect, run, shell
 
 MODEL = """
 import sys, netCDF4
@@ -30,7 +21,6 @@ with netCDF4.Dataset("his.nc", "a" if first else "w") as file:
 READER = "import sys, netCDF4; print(*netCDF4.Dataset(sys.argv[1])['sst'][:, 0].astype(int))"
 
 
-@open_bug("copied_stub_reads_original_run")
 def test_copied_stub_reads_original_run(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3, "--flash", 0)
     Path("case").mkdir()

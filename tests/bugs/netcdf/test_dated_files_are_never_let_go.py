@@ -1,18 +1,6 @@
-"""A model that writes a new dated file for each record, with no rule.
+"""A model that writes a dated file for each record costs no grid and no process for each."""
 
-A rank that writes record by record should hold two. This one grows by each closed file's fixed
-variables, here 4 MiB, until it exits. And `sluice run` keeps an archive's process running for each
-closed file, with about ten threads and 17 MB. So a month of hourly files costs 3 GB in the rank and
-12 GB beside it.
-
-Cause: `Process::OutletFor` (bindings/netcdf/layer/process.cpp) keeps every writer, with its copy of
-the fixed arrays, and `Attendant` (apps/run_netcdf.cpp) every archive, until the command has ended.
-
-Rule: keep only the last few closed files' writers and archives. Both can be started again on
-demand.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import ARCHIVE, launch
 
 MODEL = """
@@ -31,7 +19,6 @@ print(megabytes() - early, len(open(f"/proc/{parent}/task/{parent}/children").re
 """
 
 
-@open_bug("dated_files_are_never_let_go")
 def test_dated_files_are_never_let_go(lab: Lab, trigger: bool) -> None:
     lab.up("--nodes", 3)
     ended = launch(MODEL, *ARCHIVE, rules="" if trigger else "stream = his").must()

@@ -1,15 +1,9 @@
-"""A tile is killed while it decides where a leg begins, and the retried leg waits and fails.
+"""A tile that is killed while it decides where a leg begins does not hold up the retried leg.
 
-The kernel kills the first tile as it makes its folder. Any kill before its decision would do, as
-during a slow rewind.
-
-Cause: `WordOfFirstTile` in bindings/netcdf/layer/claims.cpp elects a speaker by `mkdir`, with no
-lease, and nobody may take its place.
-
-Rule: a waiter replaces a speaker that has gone, as a lock that ends with its process would allow.
+The kernel kills the first tile as it makes its first file for that.
 """
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_legs import firsts, launch
 
 KILLED_LEG = """
@@ -29,7 +23,6 @@ print("killed", flush=True)
 """
 
 
-@open_bug("dead_tile_blocks_the_others")
 def test_dead_tile_blocks_the_others(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     launch("sys.exit(leg([1, 2]))").must()

@@ -1,22 +1,11 @@
-"""The manual says: "Opens its file and appends: the stream goes on", and dated files continue one
-stream.
+"""Groups of ranks may take turns at a file, or at the dated files of one stream.
 
-Two groups of ranks take turns at the output, as the write groups of UFS and the quilt servers of
-WRF do, and never overlap. At its second turn a group's first rank goes by the notes that it read at
-its first. - With one file, nc_inq_dimlen gives 1 on that rank and 2, which is right, on the other.
-The append is refused, and the launch fails. - With dated files and `stream = history`, the third
-file is refused: "it has steps whose times are not known here", with the advice to discard the
-second file's step.
-
-Cause: Process::OutletFor (layer/process.cpp) keeps an Outlet for the life of the process, and only
-ranks above 0 read the notes again (Outlet::FollowFirstRank). Groups of one process do the same.
-
-Rule: read the notes again whenever a file is opened or created.
+The write groups of UFS and the quilt servers of WRF do so.
 """
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.parallel_models import OPEN_MPI, PNETCDF, build, launch, on, plainly, real_records, steps
 
 TURNS = r"""
@@ -43,7 +32,6 @@ DATED = r"""
 """
 
 
-@open_bug("groups_that_take_turns_keep_old_notes")
 def test_groups_that_take_turns_keep_old_notes(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     script = on(4, build(TURNS.replace("TURN", APPEND), trigger))
@@ -53,7 +41,6 @@ def test_groups_that_take_turns_keep_old_notes(lab: Lab, trigger: bool) -> None:
     expect(steps(cluster) == real_records(), steps(cluster))
 
 
-@open_bug("groups_that_take_turns_keep_old_notes")
 def test_groups_that_take_turns_at_dated_files(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     frame = "char path[20];\n" + PNETCDF.replace('"his.nc"', "path")

@@ -1,17 +1,6 @@
-"""With `--keep-files`, a model tries to open its file, and creates it if there is none.
+"""With `--keep-files`, opening a file that has been moved away gives ENOENT, and fails nothing."""
 
-The job script has moved the last leg's file away. `nc_open` should give ENOENT, as it does without
-`--keep-files`. It gives NC_EIO, "replaced or changed outside Sluice". If the model goes on and
-creates the file, all its records are saved, but the launch still exits with 1, and leaves the
-stream open.
-
-Cause: `Place::Of` (bindings/netcdf/layer/place.cpp) finds the stub in `.sluice-netcdf` without
-asking whether the file exists, and `Place::ReopenKeptFile` then fails the launch.
-
-Rule: a stub beside no file is no stub.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import UNREAD, firsts, in_stream, launch
 
 MODEL = """
@@ -26,7 +15,6 @@ leg({})
 """
 
 
-@open_bug("missing_kept_file_is_called_changed")
 def test_missing_kept_file_is_called_changed(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     options = (*UNREAD, "--keep-files") if trigger else UNREAD

@@ -1,23 +1,14 @@
-"""A job is killed while its archive is behind, and its cluster ends with it.
+"""A next job does not go on behind records that its archive never got.
 
-That is the manual's Slurm job at its time limit. The records of times 4 and 5 were synced, but had
-not reached the archive. In the next job the file claims to have them, so the model appends behind
-them. It should be told, as it is if Sluice lacks records otherwise: "Restart from an earlier
-checkpoint". Instead the archive gets a gap, neither it nor `sluice run` says a word, and both exit
-with 0. Only a repeat of MITgcm's is checked against the archive.
-
-Cause: `Notes::Reconcile` (bindings/netcdf/layer/notes.cpp) and `Outlet::Choose` trust the notes of
-another cluster. `Outlet::EndsWith` has the check that the other ways to go on lack.
-
-Rule: in a new cluster, a leg with `--archive` whose first step lies beyond the archive's end is
-refused, or at least reported and failed at its end.
+The last job was killed while its archive was behind, and its cluster ended with it. That is the
+manual's Slurm job at its time limit.
 """
 
 import os
 import signal
 from pathlib import Path
 
-from lab import Lab, await_exit, expect, open_bug, wait_until
+from lab import Lab, await_exit, expect, wait_until
 from lab.netcdf_models import ARCHIVE, command_of, firsts, in_archive, launch
 
 MODEL = """
@@ -34,7 +25,6 @@ time.sleep(600)
 RESTART = "with reopen() as file: write(file, 5, 6); write(file, 6, 7)"
 
 
-@open_bug("next_job_goes_on_behind_unarchived_records")
 def test_next_job_goes_on_behind_unarchived_records(lab: Lab, trigger: bool) -> None:
     def await_archived(steps: int) -> None:
         cluster.await_status(

@@ -1,18 +1,7 @@
-"""An archive that lacks some of a file's records says so.
+"""A leg that would leave a gap in its archive fails.
 
-A job is killed at its time limit, with its cluster, when the model has synced records 0 to 9 and
-the archive has only 0 to 6. The next job opens the file, finds 10 records, and appends 10 and 11.
-It exits with 0 and says nothing. The archive, `sluice convert` and the joined dataset then have
-records 0 to 6, 10 and 11, with no error, and monthly means are short. The notes beside the stub
-know of 7 to 9, and the layer does refuse this for MITgcm's repeated record. The right answer is
-that the launch fails or tells, while the model can still be restarted from an earlier checkpoint.
-
-Cause: only `Outlet::EndsWith` in bindings/netcdf/layer/outlet.cpp compares the notes with the
-archive's end. `Outlet::Decide` does not, and the archive, to which a new cluster's stream simply
-begins at step 10, sets no `missed`.
-
-Rule: a leg that begins in a new cluster checks that its archive, or an import, has every step that
-the notes count as saved, and otherwise fails as an archive that has missed steps does.
+A job is killed with its cluster when the model has synced records 0 to 9, and the archive has only
+0 to 6. The next job opens the file, and appends.
 """
 
 import os
@@ -20,7 +9,7 @@ import signal
 import sys
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, wait_until
+from lab import SLUICE, Lab, expect, wait_until
 from lab.archives import steps_in
 from lab.dated_models import leg
 
@@ -48,7 +37,6 @@ def children_of(pid: int) -> dict[int, bytes]:
     return {child: Path(f"/proc/{child}/cmdline").read_bytes() for child in pids}
 
 
-@open_bug("next_job_leaves_gap_in_archive_untold")
 def test_next_job_leaves_gap_in_archive_untold(lab: Lab, trigger: bool) -> None:
     first = lab.up("--nodes", 3, name="first")
     job = lab.spawn(

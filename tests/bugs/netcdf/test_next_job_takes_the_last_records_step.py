@@ -1,22 +1,12 @@
-"""A model that never syncs is killed, and its next leg has a new cluster.
+"""A record that was archived keeps its step, though its model never synced and was killed.
 
-All three records were complete, had travelled, and are in the archive. The next job creates its
-file with later times, and should go on at step 3. It goes on at step 2. Without `--replace` the
-archive then refuses the whole leg, and advises that option. With it, as here, the archived record
-of time 3 is taken out of the store, though no job went back over it, and `sluice run` exits with 0.
-
-Cause: a note is marked as saved only by a sync or by the next record, not when its put succeeds,
-and `Notes::Reconcile` (bindings/netcdf/layer/notes.cpp) drops such a note if the cluster lacks the
-step, as every new cluster does. `Attendant::Finish` knew better, but leaves no word.
-
-Rule: a cluster's silence about a step says something only if it is the cluster that the note names.
-In another, keep the step's number, or ask the archive. `sluice run` could also settle the notes at
-its end.
+The next job has a new cluster, and creates its file with later times. Even with `--replace`, no
+archived record goes.
 """
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, wait_until
+from lab import Lab, expect, wait_until
 from lab.netcdf_models import ARCHIVE, command_of, firsts, in_archive, launch
 
 MODEL = """
@@ -31,7 +21,6 @@ crash()
 """
 
 
-@open_bug("next_job_takes_the_last_records_step")
 def test_next_job_takes_the_last_records_step(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     job = lab.spawn(*command_of(MODEL.format("" if trigger else "file.sync()"), *ARCHIVE))

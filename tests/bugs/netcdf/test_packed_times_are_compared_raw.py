@@ -1,14 +1,8 @@
-"""Two legs whose times have the same units and another `add_offset` are ordered by raw values.
-
-Cause: `OrderOf` in bindings/netcdf/layer/times.cpp compares values before it looks at `is_packed`,
-and `TimeOf` does not unpack them.
-
-Rule: a time is unpacked when it is noted.
-"""
+"""Legs whose times have another `add_offset` are ordered by their unpacked times."""
 
 import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_legs import firsts, launch
 
 LEG = """
@@ -19,7 +13,6 @@ with create() as file:
 """
 
 
-@open_bug("packed_times_are_compared_raw")
 @pytest.mark.parametrize(
     ("legs", "right"),
     [

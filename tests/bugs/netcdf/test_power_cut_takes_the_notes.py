@@ -1,29 +1,19 @@
-"""The host of the run's folder loses power soon after a launch has succeeded.
+"""What decides the next step's number outlasts a power cut, once a sync or a close has returned.
 
-The records of times 3 and 4 are saved and archived, but their notes were never synced, and are
-gone. The next leg creates its file with later times, and should go on at step 4. In the same
-cluster it is refused, and the only advice is to discard those two steps. In a new cluster it goes
-on at step 2: with `--replace` the two archived records are taken out of the store, and `sluice run`
-exits with 0.
-
-Cause: `WriteBytes` (bindings/netcdf/settings/journal_file.cpp) syncs neither stubs nor notes nor
-their folder, and `RealFile::Sync` does not sync the skeleton to disk.
-
-Rule: what decides the next step's number must be on disk before `nc_sync` or `nc_close` returns, or
-at the latest before `sluice run` exits.
+The host of the run's folder loses power soon after a launch has succeeded. The next leg creates its
+file with later times, and goes on behind all saved records, in the same cluster or a new one.
 """
 
 import os
 
 import pytest
 
-from lab import Lab, expect, open_bug, shell
+from lab import Lab, expect, shell
 from lab.netcdf_models import firsts, in_archive, launch
 
 APPEND = "with reopen() as file: write(file, 2, 3); write(file, 3, 4)"
 
 
-@open_bug("power_cut_takes_the_notes")
 @pytest.mark.parametrize("cluster", ["same", "new"])
 def test_power_cut_takes_the_notes(lab: Lab, trigger: bool, cluster: str) -> None:
     lab.up("--nodes", 3)

@@ -1,0 +1,422 @@
+// How a Channel finds where its stream stands, and begins a leg.
+#include <algorithm>
+#include <ranges>
+
+#include "client/archive_calls.h"
+#include "dataset/records.h"
+#include "layer/archive_check.h"
+#include "layer/channel.h"
+#include "layer/process.h"
+#include "layer/team.h"
+
+namespace sluice::netcdf {
+namespace {
+
+std::optional<std::uint64_t> TimeBitsOf(const Note& note) {
+  return note.time ? std::optional(note.time->bits) : std::nullopt;
+}
+
+// Where the last notes begin that one writer could have put, with one copy of its fixed arrays.
+Step FirstAlike(const Notes& notes, const Note& next, Step step, std::uint32_t tiles,
+                core::Epoch epoch) {
+  for (const Note& note : notes.Before(step) | std::views::reverse) {
+    if (note.launch != next.launch || note.tiles != tiles || notes.LegOf(note).epoch != epoch ||
+        note.fixed_values != next.fixed_values) {
+      break;
+    }
+    step = note.step;
+  }
+  return step;
+}
+
+}  // namespace
+
+// Reads each log once, and only if it is needed.
+class Channel::Archives {
+ public:
+  explicit Archives(const Address& address) : address_(address) {}
+
+  // 0 unless one of them has the note's very step.
+  [[nodiscard]] std::uint64_t FingerprintOf(const Notes& notes, const Note& note) {
+    const fs::path own = note.leg == 0 ? address_.old_store : fs::path(notes.LegOf(note).archive);
+    for (const fs::path& store : {address_.store, own}) {
+      const auto [archive, is_new] = loaded_.try_emplace(store);
+      if (is_new) archive->second = LoadArchived(store).value_or(dataset::ArchivedRows());
+      if (archive->second.shown.stream == address_.stream &&
+          HasStepOf(archive->second, notes, note))
+        return FingerprintIn(archive->second, note.step).value_or(0);
+    }
+    return 0;
+  }
+
+  [[nodiscard]] std::function<bool(const Note&)> WitnessTo(const Notes& notes) {
+    return [this, &notes](const Note& note) { return FingerprintOf(notes, note) != 0; };
+  }
+
+ private:
+  const Address& address_;
+  std::map<fs::path, dataset::ArchivedRows> loaded_;
+};
+
+// ---- Where the stream stands
+
+Status Channel::Judge(const Sight& sight) {
+  return StandingOf(notes_, sight).map([&](const Standing& standing) {
+    standing_ = standing;
+    const core::Attempt attempt = core::AttemptOf(sight.image.epoch);
+    const bool was_by_tile = attempt > 0 && sight.image.rewound_by == TokenOf(attempt - 1);
+    was_rewound_ = standing.rewinds > (was_by_tile ? 1 : 0);
+  });
+}
+
+Result<Standing> Channel::StandingOf(const Notes& notes, const Sight& sight) const {
+  Archives archives(address_);
+  Kinship kinship = KinshipOf(notes, sight);
+  const std::uint32_t tiles =
+      std::max(address_.tiles, notes.all().empty() ? 1 : notes.all().back().tiles);
+  Step end = kMaxStep;
+  if (tiles > 1 && kinship != Kinship::kLastLeg && address_.role == Address::Role::kWriter &&
+      (kinship == Kinship::kStranger || !notes.all().empty())) {
+    const Result<Survey> survey =
+        CostlyWordOfFirstTile(StreamsPathInLaunch("survey"), [&] {
+          return SurveyTiles(sight, tiles).map([](const Survey& own) { return Encode(own); });
+        }).and_then([](const Bytes& word) { return Decode<Survey>(word); });
+    if (!survey) return Fail(survey.error());
+    end = survey->end;
+    if (kinship == Kinship::kStranger && survey->know_cluster) kinship = Kinship::kEarlierLeg;
+  }
+  Standing standing =
+      netcdf::StandingOf(notes, sight, kinship, launch(), archives.WitnessTo(notes));
+  if (const Note* const last = notes.LastBefore(end); end < standing.end)
+    standing.end = last != nullptr ? last->step + 1 : 0;
+  return standing;
+}
+
+// A step that any tile lacks is unfinished. Every leg had the first tile.
+Result<Channel::Survey> Channel::SurveyTiles(const Sight& sight, std::uint32_t tiles) const {
+  const Result<Notes> first = Notes::Read(NotesPathOf(0));
+  if (!first) return Fail(first.error());
+  if (!first->all().empty()) tiles = std::max(tiles, first->all().back().tiles);
+  Archives archives(address_);
+  Survey survey;
+  std::vector<Step> least_ends;  // Of the tiles up to each.
+  for (Rank tile = 0; tile < tiles; ++tile) {
+    const Result<Notes> notes = Notes::Read(NotesPathOf(tile));
+    if (!notes) return Fail(notes.error());
+    const Kinship kinship = KinshipOf(*notes, sight);
+    survey.know_cluster |= kinship != Kinship::kStranger;
+    const Step end =
+        netcdf::StandingOf(*notes, sight, kinship, launch(), archives.WitnessTo(*notes)).end;
+    least_ends.push_back(std::min(end, least_ends.empty() ? end : least_ends.back()));
+  }
+  for (const Note& note : first->Before(least_ends.front()) | std::views::reverse) {
+    const Step least = least_ends[std::min(note.tiles, tiles) - 1];
+    if (note.step >= least && archives.FingerprintOf(*first, note) == 0) continue;
+    survey.end = note.step + 1;
+    break;
+  }
+  return survey;
+}
+
+Course Channel::CourseOf(const Notes& notes, Step end, const Sight& sight) const {
+  Course course{address_.stream, notes, end, sight.CompleteEnd()};
+  for (const Note& note : notes.Before(end) | std::views::reverse) {
+    const wire::StepImage* const live = sight.FindLive(note.step);
+    if (live == nullptr || live->complete || note.launch != launch()) break;
+    course.unfinished_from = note.step;
+  }
+  return course;
+}
+
+Result<Step> Channel::Choose(const Start& start, const Course& course) const {
+  return ChooseStep(start, course).map_error([&](Error error) {
+    if (start.note.time && !start.step) {
+      error.message +=
+          RewindsOfOthers(address_.notes_folder, address_.stream, course.notes, *start.note.time);
+    }
+    return error;
+  });
+}
+
+// ---- The start of a leg
+
+Result<Step> Channel::Begin(const Start& start) {
+  if (start.team != nullptr) return BeginTogether(start);
+  if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
+  if (writer_ && has_turn_ && HasFixed(start.note.fixed_values)) {
+    Result<Step> step = ChooseStep(start, {address_.stream, notes_, standing_.end});
+    if (step && *step >= notes_.End()) return step;
+  }
+  return (address_.tiles > 1 ? DecideAsTile(start) : DecideAlone(start))
+      .and_then([&](const Decision& decision) {
+        return Open(decision).map([&] { return decision.step; });
+      });
+}
+
+Result<Step> Channel::BeginTogether(const Start& start) {
+  const Team& team = *start.team;
+  Decision decision;
+  const auto decide = [&] {
+    if (address_.role == Address::Role::kFollower) return Status();
+    return DecideAlone(start).map([&](const Decision& own) { decision = own; });
+  };
+  return team.Agree(AwaitPut())
+      .and_then([&] { return team.Agree(decide()); })
+      .and_then([&] {
+        decision = Decode<Decision>(team.Broadcast(Encode(decision))).value();
+        return team.Agree(Open(decision));
+      })
+      .map([&] { return decision.step; });
+}
+
+Result<Channel::Decision> Channel::DecideAlone(const Start& start) {
+  const Result<Sight> sight = notes_.Refresh().and_then([&](bool) { return Look(); });
+  if (!sight) return Fail(sight.error());
+  Result<Decision> decision =
+      Judge(*sight).and_then([&] { return Decide(start, notes_, standing_, *sight); });
+  if (!decision) return decision;
+  return notes_.Append(FingerprintsLearnt(*sight, decision->stands_to))
+      .and_then(
+          [&] { return decision->rewinds ? Rewind(*decision, core::kWhenApplied) : Status(); })
+      .and_then([&] { return decision; });
+}
+
+// The stream must be rewound before any tile opens its writer. So the first to come decides for
+// all, and each sees to the rewind, which takes effect once.
+Result<Channel::Decision> Channel::DecideAsTile(const Start& start) {
+  Result<Sight> sight = notes_.Refresh().and_then([&](bool) { return Look(); });
+  if (const Status judged = sight.and_then([&](const Sight& now) { return Judge(now); }); !judged)
+    return Fail(judged.error());
+  // Other tiles may have passed over their copies of the last step, and decided for their next.
+  Result<Step> own = standing_.end;
+  if (IsUnderWay() || (start.note.values != Digest() && !start.step)) {
+    Course course = CourseOf(notes_, standing_.end, *sight);
+    course.complete_end = 0;  // Legs of fewer tiles may have come since.
+    if (own = Choose(start, course); !own) return Fail(own.error());
+  }
+  // It tells this leg from the launch's earlier ones, of which those with fewer tiles lacked some.
+  const auto put_before = std::ranges::count_if(notes_.Before(*own), [&](const Note& note) {
+    return note.launch == launch() && note.tiles == address_.tiles;
+  });
+  // A rewind lowers that count, so a decision holds only in the attempt that it leads to.
+  for (std::uint64_t turn = 0;; ++turn) {
+    if (std::error_code error; fs::exists(PathInLaunch("start", turn + 1, put_before), error))
+      continue;
+    Result<Decision> decision =
+        CostlyWordOfFirstTile(PathInLaunch("start", turn, put_before), [&] {
+          return DecideForTiles(start).map([](const Decision& made) { return Encode(made); });
+        }).and_then([](const Bytes& word) { return Decode<Decision>(word); });
+    if (!decision) return decision;
+    if (sight = Look(); !sight) return Fail(sight.error());
+    // It was made for a leg that died before its first put.
+    if (decision->time != TimeBitsOf(start.note) && sight->image.end <= decision->step) continue;
+    if (start.step.value_or(decision->step) != decision->step &&
+        core::AttemptOf(sight->image.epoch) <= decision->attempt + (decision->rewinds ? 1 : 0)) {
+      return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
+                  start.step.value_or(0), decision->step);
+    }
+    if (decision->rewinds && core::AttemptOf(sight->image.epoch) == decision->attempt) {
+      const Status rewound = Rewind(*decision, sight->image.index);
+      if (!rewound && rewound.error().code != Code::kConflict) return Fail(rewound.error());
+      if (sight = Look(); !sight) return Fail(sight.error());
+    }
+    const bool holds =
+        core::AttemptOf(sight->image.epoch) == decision->attempt + (decision->rewinds ? 1 : 0) &&
+        (!decision->rewinds || (sight->image.rewound_by == TokenOf(decision->attempt) &&
+                                sight->record.epochs.rewinds.back().first == decision->step));
+    if (!holds) continue;
+    decision->stands_to = std::min(decision->stands_to, standing_.end);
+    return WriteBytes(StreamsPathInLaunch("begun"), {}, Writing::kAppend).and_then([&] {
+      return decision;
+    });
+  }
+}
+
+// Every leg had the first tile, but this one may be ahead of that.
+Result<Channel::Decision> Channel::DecideForTiles(const Start& start) {
+  const Result<Notes> first = address_.rank == 0 ? Notes("") : Notes::Read(NotesPathOf(0));
+  if (!first) return Fail(first.error());
+  const Result<Sight> sight = Look();
+  if (!sight) return Fail(sight.error());
+  if (const Status judged = Judge(*sight); !judged) return Fail(judged.error());
+  const Note* const next = first->Find(standing_.end);
+  if (address_.rank == 0 || (IsUnderWay() && (next == nullptr || next->tiles == address_.tiles)))
+    return Decide(start, notes_, standing_, *sight);
+  return StandingOf(*first, *sight).and_then([&](const Standing& standing) {
+    return Decide(start, *first, standing, *sight);
+  });
+}
+
+Result<Channel::Decision> Channel::Decide(const Start& start, const Notes& notes,
+                                          const Standing& standing, const Sight& sight) const {
+  if (standing.kinship == Kinship::kStranger && !notes.all().empty()) {
+    return Fail(Code::kConflict,
+                "its stream, {}, has been written by another run in this cluster. Nothing was "
+                "discarded. Go on in another cluster, or create the file again with another "
+                "stream in its rule",
+                Quoted(address_.stream));
+  }
+  const Course course = CourseOf(notes, standing.end, sight);
+  const Result<Step> step = Choose(start, course);
+  if (!step) return Fail(step.error());
+  const Result<bool> rewinds = NeedsRewind(start, *step, course, sight);
+  if (!rewinds) return Fail(rewinds.error());
+  const Result<Step> owed_from = CheckArchive(*step, notes, standing, sight);
+  if (!owed_from) return Fail(owed_from.error());
+  Decision decision{.step = *step,
+                    .stands_to = *step,
+                    .time = TimeBitsOf(start.note),
+                    .attempt = core::AttemptOf(sight.image.epoch),
+                    .rewinds = *rewinds,
+                    .discards = *rewinds && *step < std::max(course.end, sight.image.end),
+                    .owed_from = *owed_from,
+                    .claims_from = *step};
+  if (address_.tiles > 1 && !*rewinds)
+    decision.claims_from = FirstAlike(notes_, start.note, *step, address_.tiles, sight.image.epoch);
+  // Nobody can say whether that put arrived. If it did, its readers keep it under its number.
+  const Note* const unheard = notes.Find(*step);
+  if (unheard != nullptr && !start.step && *step == course.end && *step < standing.rewound_from &&
+      standing.kinship == Kinship::kNobody && !unheard->is_in_doubt && unheard->tiles == 1 &&
+      unheard->leg > 0 && notes.LegOf(*unheard).archive.empty() && unheard->time &&
+      start.note.time && std::is_gt(OrderOf(*start.note.time, *unheard->time))) {
+    ++decision.step;
+  }
+  return decision;
+}
+
+Result<bool> Channel::NeedsRewind(const Start& start, Step step, const Course& course,
+                                  const Sight& sight) const {
+  if (step < std::min(course.end, course.unfinished_from)) return true;
+  std::error_code error;
+  const bool may_be_of_others =
+      address_.tiles > 1 && fs::exists(StreamsPathInLaunch("begun"), error);
+  if (step < sight.image.end) {
+    // An unfinished step stays for the tiles that are yet to come, unless this one has had its
+    // part.
+    const Note* const own = notes_.Find(step);
+    return !may_be_of_others || (own != nullptr && notes_.LegOf(*own).epoch == sight.image.epoch &&
+                                 sight.IsOf(notes_.LegOf(*own)));
+  }
+  // That discards nothing, but only a new attempt may have other fixed arrays.
+  if (sight.image.end == 0 || HasFixed(start.note.fixed_values)) return false;
+  // It would cut off the tiles that are still putting earlier steps.
+  if (address_.tiles > 1 &&
+      (writer_ || (may_be_of_others && sight.CompleteEnd() < sight.image.end))) {
+    return Fail(Code::kConflict,
+                "its variables without records differ from those of this tile's last step. Start "
+                "the model again for this file, or give each file a stream of its own");
+  }
+  return true;
+}
+
+// Gives Leg::owed_from.
+Result<Step> Channel::CheckArchive(Step step, const Notes& notes, const Standing& standing,
+                                   const Sight& sight) const {
+  const Leg& last = notes.legs().back();
+  if (address_.store.empty()) return step;
+  if (last.launch == launch() && last.archive == address_.store && step >= standing.end)
+    return std::min(last.owed_from, step);
+  return LoadArchived(address_.store).and_then([&](dataset::ArchivedRows archive) {
+    const ArchiveCheck check{
+        address_.stream,       address_.store, process_.settings().archive_options,
+        address_.notes_folder, notes,          sight,
+        std::move(archive)};
+    return check.CheckNoGapBefore(step).and_then([&](Step owed_from) {
+      return check.CheckTakes(step, standing).map([&] {
+        check.NoteAwaited();
+        return owed_from;
+      });
+    });
+  });
+}
+
+Status Channel::CheckArchiveHasAll() const {
+  if (address_.store.empty() || IsUnderWay()) return {};
+  return Look().and_then([&](const Sight& sight) {
+    return LoadArchived(address_.store).and_then([&](dataset::ArchivedRows archive) {
+      return ArchiveCheck{
+          address_.stream,       address_.store, process_.settings().archive_options,
+          address_.notes_folder, notes_,         sight,
+          std::move(archive)}
+          .CheckNoGapBefore(standing_.end)
+          .map([](Step) {});
+    });
+  });
+}
+
+// All tiles have the same, so the ledger takes their rewinds for one.
+Token Channel::TokenOf(core::Attempt attempt) const {
+  return Token{HashOf(dataset::ChecksumOfText(launch()), attempt)};
+}
+
+Status Channel::Rewind(const Decision& decision, LogIndex looked_at) const {
+  if (decision.discards) {
+    Say(fmt::format("{} goes on from step {}, so it is rewound to that", Quoted(address_.stream),
+                    decision.step));
+  }
+  return client::ArchiveCalls(*client_).Rewind(
+      address_.stream,
+      {.first = decision.step, .token = TokenOf(decision.attempt), .looked_at = looked_at},
+      patience());
+}
+
+// For the notes of release 0.6.0, and one whose writer was killed. Later it may be too late.
+std::vector<Notes::Entry> Channel::FingerprintsLearnt(const Sight& sight, Step end) const {
+  std::vector<Notes::Entry> learnt;
+  if (notes_.legs().back().launch == launch()) return learnt;
+  Archives archives(address_);
+  for (const Note& note : notes_.Before(end)) {
+    if (note.fingerprint != 0) continue;
+    const wire::StepImage* const live = sight.FindLive(note.step);
+    const std::uint64_t fingerprint = live != nullptr && standing_.kinship == Kinship::kLastLeg
+                                          ? live->fingerprint
+                                          : archives.FingerprintOf(notes_, note);
+    if (fingerprint != 0) learnt.emplace_back(Notes::Saved{note.step, fingerprint});
+  }
+  return learnt;
+}
+
+Status Channel::Open(const Decision& decision) {
+  const Settings& settings = process_.settings();
+  Result<Writer> writer =
+      client_->OpenWriter(address_.stream, address_.rank, {settings.run}, patience());
+  if (!writer) return Fail(writer.error());
+  writer_ = std::move(*writer);
+  has_turn_ = true;
+  in_doubt_.erase(std::ranges::lower_bound(in_doubt_, decision.stands_to), in_doubt_.end());
+  standing_ = {decision.stands_to, Kinship::kLastLeg};
+  if (address_.role == Address::Role::kFollower) {
+    fixed_claims_ = ClaimsOf("fixed", decision.step);
+    notes_.ForgetFrom(decision.stands_to);
+    return {};
+  }
+  const Result<Sight> sight = Look();
+  if (!sight) return Fail(sight.error());
+  epoch_ = sight->image.epoch;
+  fixed_claims_ = ClaimsOf("fixed", decision.claims_from);
+  edges_folder_ = PathInLaunch("edge", core::AttemptOf(epoch_), decision.claims_from);
+  taken_.clear();
+
+  const Leg& last = notes_.legs().back();
+  if (last.launch == launch() && last.epoch == epoch_ && sight->IsOf(last) &&
+      last.archive == address_.store && decision.stands_to >= notes_.End()) {
+    return {};
+  }
+  const bool is_first = notes_.legs().size() == 1 && notes_.all().empty();
+  const Leg leg{
+      .mark = dataset::ChecksumOfText(DrawRunName()),
+      .stands_to = decision.stands_to,
+      .stream = address_.stream,
+      .launch = launch(),
+      .cluster = sight->cluster,
+      .life = sight->life,
+      .epoch = epoch_,
+      .archive = address_.store,
+      .names_archive = std::ranges::count(settings.consumers, "archive", &ConsumerGroup::name) > 0,
+      .owed_from = decision.owed_from};
+  // Otherwise a power cut could bring back notes that it makes void, or disown its steps.
+  return health_ =
+             notes_.Append({leg}).and_then([&] { return is_first ? Status() : notes_.Sync(); });
+}
+
+}  // namespace sluice::netcdf
