@@ -151,6 +151,8 @@ class Archive {
     app.add_option("--group", choices_.group, "The consumer group that the archive is")
         ->capture_default_str()
         ->check(NotEmpty());
+    // For `sluice run`, whose archives take turns.
+    app.add_flag("--stop-quietly", stops_quietly_)->group("");
     movers_.Define(app);
   }
 
@@ -179,7 +181,10 @@ class Archive {
           "--no-coordinates");
     }
     choices_.given_at = WhenStarted();
-    return archive::Follow(folder_, recipe_, choices_, movers_.Start());
+    Status followed = archive::Follow(folder_, recipe_, choices_, movers_.Start());
+    if (stops_quietly_ && !followed && followed.error().code == Code::kCancelled)
+      throw CLI::RuntimeError(kRetryLater);
+    return followed;
   }
 
  private:
@@ -188,6 +193,7 @@ class Archive {
   std::map<archive::Statistic, std::string> periods_;
   archive::Recipe recipe_;
   archive::FollowChoices choices_;
+  bool stops_quietly_ = false;
   Movers movers_;
 };
 

@@ -208,7 +208,9 @@ void LaunchArchives::Start(const std::string& stream) {
   std::error_code shows_later;
   std::filesystem::create_directories(archive.store.parent_path(), shows_later);
   const std::filesystem::path log = std::filesystem::path(settings_.archives) / "archive.log";
-  Child process(CommandFor(stream), [&] {
+  std::vector<std::string> words = CommandFor(stream);
+  words.insert(words.begin() + 2, "--stop-quietly");
+  Child process(std::move(words), [&] {
     ::setsid();  // Ctrl-C is for the command.
     if (::dup2(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
                STDOUT_FILENO) < 0) {

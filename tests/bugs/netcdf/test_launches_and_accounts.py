@@ -121,7 +121,8 @@ def test_more_open_files_than_archives_take_turns(lab: Lab) -> None:
         for file in files:
             file.close()
     """
-    launch(program, *ARCHIVE, "--archive-options", "--mean 3 --group=means").must()
+    ended = launch(program, *ARCHIVE, "--archive-options", "--mean 3 --group=means").must()
+    assert "cancelled" not in ended.err
     assert len(list(Path("out").glob("*.zarr"))) == 16
     for store in Path("out").glob("*.zarr"):
         assert firsts(in_archive("w", str(store))) == [1, 4]
