@@ -69,16 +69,17 @@ class Conversion {
   // A running archive may take rows back, or change how it stores them, while they are read.
   Status Update(bool is_last) {
     for (;;) {
-      auto rows = dataset::ArchivedRows::Load(choices_.archive, archive::DescribeOldArchive);
+      auto rows = loaded_ ? loaded_->Reload() : dataset::ArchivedRows::Load(choices_.archive, archive::DescribeOldArchive);
       if (!rows) return Fail(rows.error());
       loaded_ = std::make_shared<const dataset::ArchivedRows>(std::move(*rows));
       Status status = launch::CreateFolders(choices_.to.parent_path()).and_then([&] {
         return outputs_.Update(loaded_, is_last);
       });
       const Code code = status ? Code::kSystem : status.error().code;
-      if (status || (code != Code::kRewound && code != Code::kConflict)) return status;
-      const auto now = dataset::ArchivedRows::Load(choices_.archive, archive::DescribeOldArchive);
-      if (code == Code::kConflict && (!now || now->shown == loaded_->shown)) return status;
+      if (code == Code::kRewound) continue;
+      if (code != Code::kConflict && code != Code::kDataLost) return status;
+      const auto now = loaded_->Reload();
+      if (!now || now->shown == loaded_->shown) return status;
     }
   }
 

@@ -60,9 +60,11 @@ Status NetcdfFile::PutAttributes(int file, int variable,
 Status NetcdfFile::Define(int file, const Header& header, std::vector<std::string>& names) const {
   std::map<std::string, int> dimensions;
   std::map<std::string, std::uint64_t> lengths;
-  Status status =
-      CheckNetcdf(calls_.nc_def_dim(file, header.axis.c_str(), 0, &dimensions[header.axis]),
-                  Quoted(header.axis));
+  Status status;
+  if (!header.axis.empty()) {
+    status = CheckNetcdf(calls_.nc_def_dim(file, header.axis.c_str(), 0, &dimensions[header.axis]),
+                         Quoted(header.axis));
+  }
   for (const auto& [spec, chunk, value] : header.variables) {
     int code = 0;
     std::vector<int> axes;

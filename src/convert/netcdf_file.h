@@ -15,7 +15,7 @@ struct Definition {
 };
 
 struct Header {
-  std::string axis;  // The unlimited one.
+  std::string axis;  // The unlimited one, or empty.
   std::vector<Attribute> attributes{};
   std::vector<Definition> variables{};
   int deflate = 0;

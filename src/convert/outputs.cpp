@@ -5,6 +5,7 @@
 
 #include <regex>
 #include <sstream>
+#include <numeric>
 
 #include "archive/files.h"
 #include "archive/series/catalog.h"
@@ -29,6 +30,15 @@ std::uint64_t HashOfRows(const dataset::ArchivedRows& archive,
   std::uint64_t hash = 0;
   for (const std::uint64_t row : rows)
     hash = HashOf(hash, archive.rows[row].step, archive.rows[row].fingerprint);
+  return hash;
+}
+
+// All that a file has beside its rows.
+std::uint64_t HashOfForm(const dataset::NetcdfLayout& layout, int deflate) {
+  std::uint64_t hash = HashOf(dataset::ChecksumOfText(layout.axis),
+                              ChecksumOf(Encode(layout.attributes)), deflate);
+  for (const dataset::NetcdfVariable& each : layout.variables)
+    hash = HashOf(hash, ChecksumOf(Encode(each.form.shown())));
   return hash;
 }
 
@@ -87,6 +97,7 @@ Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archi
   if (!catalog) return Fail(catalog.error());
   early_id_ = HashOf(catalog->mark, dataset::ChecksumOfText(catalog->recipe.Describe()));
   archive_id_ = catalog->id != 0 ? catalog->id : early_id_;
+  NoteRows(*archive);
   std::optional<Source> source;
   std::map<std::string, Rows> files;
   Status status;
@@ -98,6 +109,11 @@ Status Outputs::Update(const std::shared_ptr<const dataset::ArchivedRows>& archi
                        .Split(awaits_time ? std::nullopt : choices_.per);
                  })
                  .map([&](std::map<std::string, Rows> split) { files = std::move(split); });
+  }
+  if (status && source) {
+    status = LayoutOf(*source, source->whole(), "", {}).map([&](const dataset::NetcdfLayout& all) {
+      form_of_all_ = HashOfForm(all, choices_.deflate);
+    });
   }
   const auto is_due = [&](const std::string& label) {
     const auto file = files.find(label);
@@ -126,6 +142,7 @@ Status Outputs::SetAsideIfUntrue(const dataset::ArchivedRows& archive, const std
        has.rows_hash == HashOfRows(archive, std::span(rows).first(has.rows)))) {
     return {};
   }
+  if (Status due = CheckStillDue(archive, label, rows); !due) return due;
   const fs::path aside = PathOf(label).native() + ".rewound";
   const Status renamed = RenameLastingly(PathOf(label), aside);
   if (!renamed && !Exists(PathOf(label)) && Exists(aside)) return {};  // Another run was quicker.
@@ -135,37 +152,79 @@ Status Outputs::SetAsideIfUntrue(const dataset::ArchivedRows& archive, const std
   });
 }
 
+void Outputs::NoteRows(const dataset::ArchivedRows& archive) {
+  Rows all(archive.rows.size());
+  std::iota(all.begin(), all.end(), 0);
+  if (all.size() < compared_rows_ ||
+      HashOfRows(archive, std::span(all).first(compared_rows_)) != compared_hash_) {
+    constants_ = {};
+  }
+  compared_rows_ = all.size();
+  compared_hash_ = HashOfRows(archive, all);
+}
+
+Result<dataset::NetcdfLayout> Outputs::LayoutOf(const Source& source, const dataset::Dataset& part,
+                                                const std::string& label, const Rows& rows) {
+  const auto only_row = [&](const ArraySpec& variable) {
+    return constants_.OnlyRowOf(source.whole(), variable);
+  };
+  return dataset::NetcdfLayout::Of(part, {.rows = rows.size(),
+                                          .all_rows = source.whole().rows(),
+                                          .is_dated = label != kUndated,
+                                          .is_lasting = true,
+                                          .only_row = only_row});
+}
+
 Status Outputs::Refresh(const Source& source, const std::string& label, const Rows& rows) {
-  const std::uint64_t rows_hash = HashOfRows(*source.archive(), rows);
-  if (done_.contains(label) && done_[label] == rows_hash) return {};
   const fs::path path = PathOf(label);
-  return dataset::Dataset::Of(source.archive(), rows.front(), rows.back())
-      .and_then([&](const dataset::Dataset& part) -> Status {
-        const Stamp wanted{OwnerOf(label, archive_id_), rows.size(), rows_hash,
-                           HashOf(ChecksumOf(Encode(part.variables())),
-                                  ChecksumOf(Encode(part.attributes())), choices_.deflate)};
-        const Stamp has = Exists(path) ? StampOf(label) : Stamp{wanted.owner};
-        if (has == wanted) {
-          options_.tell(fmt::format("{} is up to date", Quoted(path.native())));
-          return {};
-        }
-        if (std::error_code unknown; fs::is_other(path, unknown) || fs::is_directory(path, unknown))
-          return Fail(Code::kDenied, "{} is no plain file: give another --to",
-                      Quoted(path.native()));
-        if (has.owner == wanted.owner || choices_.replace)
-          return Write(source, part, label, rows, wanted);
-        return Fail(
-            Code::kDenied,
-            "{} exists, and was not made from this archive: give --replace, or another --to",
-            Quoted(path.native()));
-      })
-      .map([&] { done_[label] = rows_hash; });
+  const Done done{HashOfRows(*source.archive(), rows), form_of_all_};
+  if (const auto before = done_.find(label); before != done_.end()) {
+    if (before->second == done || (before->second.first == done.first && !Exists(path))) return {};
+  }
+  const auto part = dataset::Dataset::Of(source.archive(), rows.front(), rows.back());
+  if (!part) return Fail(part.error());
+  Result<dataset::NetcdfLayout> layout = LayoutOf(source, *part, label, rows);
+  if (!layout) return Fail(layout.error());
+  const Stamp wanted{OwnerOf(label, archive_id_), rows.size(), done.first,
+                     HashOfForm(*layout, choices_.deflate)};
+  const Stamp has = Exists(path) ? StampOf(label) : Stamp{wanted.owner};
+  Status status;
+  if (has == wanted) {
+    options_.tell(fmt::format("{} is up to date", Quoted(path.native())));
+  } else if (std::error_code none; fs::is_other(path, none) || fs::is_directory(path, none)) {
+    status = Fail(Code::kDenied, "{} is no plain file: give another --to", Quoted(path.native()));
+  } else if (has.owner == wanted.owner || choices_.replace) {
+    status = Write(source, *part, std::move(*layout), label, rows, wanted);
+  } else {
+    status = Fail(Code::kDenied,
+                  "{} exists, and was not made from this archive: give --replace, or another --to",
+                  Quoted(path.native()));
+  }
+  return status.map([&] { done_[label] = done; });
+}
+
+// Another run may have written the file from a later state of the archive. So one that is there
+// is replaced or set aside only if the archive still has just these rows for it.
+Status Outputs::CheckStillDue(const dataset::ArchivedRows& archive, const std::string& label,
+                              const Rows& rows) {
+  if (!Exists(PathOf(label)) || archive.IsCurrent()) return {};
+  const Stamp has = StampOf(label);
+  return archive.Reload().and_then([&](const dataset::ArchivedRows& now) -> Status {
+    const auto stands = [&](std::uint64_t row) {
+      return row < now.rows.size() && now.rows[row].fingerprint == archive.rows[row].fingerprint;
+    };
+    const bool has_grown = now.rows.size() != archive.rows.size();
+    // A file that has all these rows may have more, or a form that later ones have called for.
+    const bool may_be_newer = has_grown && has.rows >= rows.size() && seen_[label] != has;
+    seen_[label] = has;
+    if (std::ranges::all_of(rows, stands) && !may_be_newer) return {};
+    return Fail(Code::kRewound, "the archive has changed");
+  });
 }
 
 // Each run has a draft of its own, and removes the others. So of two that run at once one may fail,
 // but no file is ever a mixture.
-Status Outputs::Write(const Source& source, const dataset::Dataset& part, const std::string& label,
-                      const Rows& rows, const Stamp& stamp) {
+Status Outputs::Write(const Source& source, const dataset::Dataset& part, dataset::NetcdfLayout layout, const std::string& label, const Rows& rows, const Stamp& stamp) {
   const fs::path path = PathOf(label);
   const std::string drafts = archive::DraftOf(path).filename().native() + ".";
   for (const fs::path& old : launch::EntriesStartingWith(path.parent_path(), drafts))
@@ -181,21 +240,22 @@ Status Outputs::Write(const Source& source, const dataset::Dataset& part, const 
     reported = std::chrono::steady_clock::now();
     options_.tell(fmt::format("Writing {}: {:.0f}%", Quoted(path.native()), 100 * share));
   };
+  std::erase_if(layout.attributes,
+                [](const Attribute& each) { return each.name == kStampAttribute; });
+  layout.attributes.push_back(Attribute::Of(
+      kStampAttribute,
+      fmt::format("{:x} {:x} {:x} {:x}", stamp.owner, stamp.rows, stamp.rows_hash, stamp.form)));
   Status status =
-      Layout::Of(source, part, rows, label != kUndated)
-          .and_then([&](Layout layout) {
-            std::erase_if(layout.attributes,
-                          [](const Attribute& each) { return each.name == kStampAttribute; });
-            layout.attributes.push_back(Attribute::Of(
-                kStampAttribute, fmt::format("{:x} {:x} {:x} {:x}", stamp.owner, stamp.rows,
-                                             stamp.rows_hash, stamp.form)));
+      CheckStillDue(*source.archive(), label, rows)
+          .and_then([&] {
             return WriteFile(libraries_, {source, part, rows, layout, choices_.deflate, progress},
                              draft, crew_);
           })
           .and_then([&]() -> Status {
             if (::fdatasync(file.get()) != 0) return Fail(wire::FileError("write", path, errno));
-            return RenameLastingly(draft, path);
-          });
+            return CheckStillDue(*source.archive(), label, rows);
+          })
+.and_then([&] { return RenameLastingly(draft, path); });
   if (!status) {
     const bool was_removed = ::unlink(draft.c_str()) != 0 && errno == ENOENT;
     if (!was_removed || status.error().code != Code::kSystem) return status;

@@ -10,18 +10,8 @@
 
 namespace sluice::convert {
 
-std::vector<ArraySpec> ArraysOf(const dataset::Dataset& dataset) {
-  std::vector<ArraySpec> arrays = dataset.variables();
-  for (ArraySpec& array : arrays) {
-    if (array.fixed) continue;
-    array.dims.erase(array.dims.begin());
-    array.shape.erase(array.shape.begin());
-  }
-  return arrays;
-}
-
 Source::Source(std::shared_ptr<const dataset::ArchivedRows> archive, dataset::Dataset whole)
-    : archive_(std::move(archive)), whole_(std::move(whole)), arrays_(ArraysOf(whole_)) {}
+    : archive_(std::move(archive)), whole_(std::move(whole)), arrays_(dataset::WithoutRecordAxis(whole_.variables())) {}
 
 Result<Source> Source::Of(std::shared_ptr<const dataset::ArchivedRows> archive) {
   return dataset::Dataset::Of(archive, 0, archive->rows.size() - 1)
@@ -29,7 +19,7 @@ Result<Source> Source::Of(std::shared_ptr<const dataset::ArchivedRows> archive) 
 }
 
 std::optional<archive::Clock> Source::clock() const {
-  return archive::Clock::Among(arrays_, whole_.axis());
+  return archive::Clock::Among(arrays_, dataset::ToldAxisOf(whole_.attributes()).value_or(""));
 }
 
 Status Source::Read(const ArraySpec& array, std::span<const std::uint64_t> rows, const Box& box,

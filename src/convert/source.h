@@ -43,6 +43,4 @@ class Source {
   std::vector<ArraySpec> arrays_;
 };
 
-[[nodiscard]] std::vector<ArraySpec> ArraysOf(const dataset::Dataset& dataset);
-
 }  // namespace sluice::convert

@@ -6,7 +6,7 @@
 #include "convert/deflate.h"
 #include "convert/netcdf_file.h"
 #include "geometry/box.h"
-#include "packing/unaligned.h"
+#include "dataset/roles.h"
 
 namespace sluice::convert {
 namespace {
@@ -17,13 +17,20 @@ constexpr std::uint64_t kChunkBytes = 4 * kMiB;
 constexpr std::uint64_t kSharedBytes = 32 * kKiB;
 static_assert(archive::kBatchBytes >= 4 * kChunkBytes + kKiB);
 
+struct Column {
+  const dataset::NetcdfVariable& variable;
+  const ArraySpec& array;  // As the source has it, without the record axis.
+
+  [[nodiscard]] bool HasRows() const { return !array.fixed && variable.axes.front(); }
+};
+
 // A column's chunks, along its rows and the source's axes. Only one axis is cut into parts that
 // have more than one place, so a chunk that sticks out still has its values at its start.
 struct Chunks {
   Chunks(const Column& column, std::uint64_t rows) : shape(column.array.shape) {
-    shape.insert(shape.begin(), column.form.shown().fixed ? 1 : rows);
+    shape.insert(shape.begin(), column.HasRows() ? rows : 1);
     chunk = shape;
-    std::uint64_t bytes = column.form.element_bytes();
+    std::uint64_t bytes = column.variable.form.room_bytes();
     for (std::size_t axis = shape.size(); axis-- > 0;) {
       const std::uint64_t length = std::max<std::uint64_t>(shape[axis], 1);
       const std::uint64_t fitting = (axis == 0 ? kSharedBytes : kChunkBytes) / bytes;
@@ -53,12 +60,10 @@ struct Chunks {
 // The file lacks some of the source's axes of one place, and has one more for complex numbers.
 Dims AlongFile(const Column& column, std::span<const std::uint64_t> along_source,
                std::uint64_t of_pair) {
-  const ArraySpec& shown = column.form.shown();
+  if (column.array.fixed) along_source = along_source.subspan(1);
   std::vector<std::uint64_t> along;
-  if (!shown.fixed) along.push_back(along_source[0]);
-  for (std::size_t axis = 0; axis < column.array.dims.size(); ++axis) {
-    if (std::ranges::count(shown.dims, dataset::NetcdfName(column.array.dims[axis])) > 0)
-      along.push_back(along_source[axis + 1]);
+  for (std::size_t axis = 0; axis < along_source.size(); ++axis) {
+    if (column.variable.axes[axis]) along.push_back(along_source[axis]);
   }
   if (IsComplex(column.array.dtype)) along.push_back(of_pair);
   return along;
@@ -71,24 +76,16 @@ Result<ByteView> ReadChunk(const FileJob& job, const Column& column, const Chunk
   const Box inner{Dims(box.start.begin() + 1, box.start.end()),
                   Dims(box.count.begin() + 1, box.count.end())};
   const std::span<const std::uint64_t> rows =
-      column.only_row ? std::span(&*column.only_row, 1)
-                      : std::span(job.rows).subspan(box.start[0], box.count[0]);
+      column.HasRows() ? std::span(job.rows).subspan(box.start[0], box.count[0])
+                       : std::span(&column.variable.only_row, 1);
   const Status read = array.fixed ? job.part.Read({array.name, inner, array.dtype, room.data()})
                                   : job.source.Read(array, rows, inner, room.data());
   if (!read) return Fail(read.error());
   const std::size_t count = geometry::Elements(box.count);
-  for (std::size_t each = 0; column.is_narrowed && each < count; ++each) {
-    const auto narrow = packing::Load<std::int32_t>(&room[each * sizeof(std::int64_t)]);
-    std::memcpy(&room[each * sizeof narrow], &narrow, sizeof narrow);
-  }
-  for (std::size_t at = 0; column.scaling && at < count * sizeof(double); at += sizeof(double)) {
-    const double real =
-        packing::Load<double>(&room[at]) * column.scaling->factor + column.scaling->offset;
-    std::memcpy(&room[at], &real, sizeof real);
-  }
-  const std::size_t element = column.form.element_bytes();
+  const dataset::NetcdfForm& form = column.variable.form;
+  const std::size_t element = form.element_bytes();
   const ByteSpan whole = room.first(geometry::Elements(Dims(chunks.chunk)) * element);
-  column.form.Translate(whole.first(count * element));
+  form.Translate(room.first(count * form.room_bytes()));
   std::ranges::fill(whole.subspan(count * element), std::byte{});
   return whole;
 }
@@ -97,14 +94,18 @@ Result<ByteView> ReadChunk(const FileJob& job, const Column& column, const Chunk
 
 Status WriteFile(const Libraries& libraries, const FileJob& job, const std::filesystem::path& path,
                  archive::Crew& crew) {
-  const std::vector<Column>& columns = job.layout.columns;
+  const std::vector<ArraySpec> arrays = dataset::WithoutRecordAxis(job.part.variables());
+  std::vector<Column> columns;
+  columns.reserve(job.layout.variables.size());
+  for (const dataset::NetcdfVariable& variable : job.layout.variables)
+    columns.push_back({variable, arrays[variable.number]});
   Header header{job.layout.axis, job.layout.attributes, {}, job.deflate};
   std::vector<Chunks> chunks;
   std::vector<std::uint64_t> firsts{0};  // The numbers of each column's tasks start there.
   for (const Column& column : columns) {
     const Chunks& its = chunks.emplace_back(column, job.rows.size());
     Definition& variable = header.variables.emplace_back(
-        Definition{column.form.shown(), AlongFile(column, its.chunk, 2)});
+        Definition{column.variable.form.shown(), AlongFile(column, its.chunk, 2)});
     firsts.push_back(firsts.back() + (variable.chunk.empty() ? 0 : its.count));
     if (!variable.chunk.empty()) continue;
     variable.value.resize(sizeof(std::uint64_t));
@@ -121,7 +122,7 @@ Status WriteFile(const Libraries& libraries, const FileJob& job, const std::file
     return ReadChunk(job, column, chunks[number], box, buffer)
         .and_then([&](ByteView values) {
           return file.Write(number, AlongFile(column, {box.start.begin(), box.start.end()}, 0),
-                            Deflate(libraries, values, SizeOf(column.form.shown().dtype),
+                            Deflate(libraries, values, SizeOf(column.variable.form.shown().dtype),
                                     job.deflate, buffer.subspan(kChunkBytes)));
         })
         .map([&] {

@@ -5,16 +5,17 @@
 #include <functional>
 
 #include "archive/crew.h"
-#include "convert/layout.h"
+#include "convert/source.h"
+#include "dataset/netcdf_layout.h"
 #include "convert/libraries.h"
 
 namespace sluice::convert {
 
 struct FileJob {
   const Source& source;
-  const dataset::Dataset& part;  // As for Layout::Of.
+  const dataset::Dataset& part;  // From the first of the rows to the last.
   const Rows& rows;
-  const Layout& layout;
+  const dataset::NetcdfLayout& layout;
   int deflate = 0;
   // Gets the share of the chunks that are written, from any thread but from one at a time.
   std::function<void(double)> progress{};

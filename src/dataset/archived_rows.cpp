@@ -2,6 +2,9 @@
 
 #include <cstdio>
 #include <fstream>
+#include <sstream>
+#include <cstdlib>
+#include <utility>
 
 #include "base/text.h"
 #include "dataset/frames.h"
@@ -14,40 +17,59 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kRowsAhead = 1024;
+
 fs::path LogFolderOf(const fs::path& archive) { return archive / ".sluice" / "log"; }
 
-// Nothing if the lines are not those that the record counts.
-std::optional<std::vector<ArchivedRow>> RowsOfLog(
-    const fs::path& archive, const Json& record,
-    std::vector<std::pair<Step, std::uint64_t>>& steps) {
-  std::ifstream file(LogFolderOf(archive) / "steps.jsonl");
-  std::vector<ArchivedRow> rows;
-  Checksum checksum = 0;
-  std::uint64_t end = 0;
+std::uint32_t NumberOfKind(KindOfRow kind, std::vector<KindOfRow>& kinds) {
+  const auto known = std::find(kinds.rbegin(), kinds.rend(), kind);
+  if (known != kinds.rend()) return kinds.rend() - known - 1;
+  kinds.push_back(std::move(kind));
+  return kinds.size() - 1;
+}
+
+// Gives `loaded` all of the log's rows. It may have those of an `earlier` record already: each
+// line's checksum takes in the last, so the new ones show whether those stand. False if the lines
+// are not those that the record counts.
+bool ReadLog(const Json& earlier, const Json& record, ArchivedRows& loaded) {
+  std::vector<ArchivedRow>& rows = loaded.rows;
+  Checksum checksum = earlier.value("checksum", Checksum{});
+  std::uint64_t end = earlier.value("length", std::uint64_t{});
+  std::ifstream file(LogFolderOf(loaded.folder) / "steps.jsonl");
+  file.seekg(static_cast<std::streamoff>(end));
   for (std::string line; end < record.at("length") && std::getline(file, line);) {
     end += line.size() + 1;
     checksum = HashOf(checksum, ChecksumOfText(line));
     const Json json = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!json.is_object()) return std::nullopt;
-    ArchivedRow step{json.at("step"), json.at("fingerprint"), json.at("step"),
-                     json.value("lacks", std::set<std::uint32_t>())};
-    steps.emplace_back(step.step, step.fingerprint);
+    if (!json.is_object()) return false;
+    KindOfRow kind{json.value("lacks", std::set<std::uint32_t>())};
     if (json.at("row") == rows.size() || rows.empty()) {
-      rows.push_back(std::move(step));
-      continue;
+      rows.push_back({json.at("step"), json.at("fingerprint")});
+    } else {
+      rows.back().fingerprint = HashOf(rows.back().fingerprint, json.at("fingerprint").get<std::uint64_t>());
+      const std::set<std::uint32_t>& before = loaded.kinds[rows.back().kind].lacking;
+      std::erase_if(kind.lacking, [&](std::uint32_t series) { return !before.contains(series); });
     }
-    ArchivedRow& row = rows.back();
-    row.fingerprint = HashOf(row.fingerprint, step.fingerprint);
-    row.last = step.step;
-    std::erase_if(row.lacking,
-                  [&](std::uint32_t series) { return !step.lacking.contains(series); });
+    rows.back().last = json.at("step");
+    loaded.steps.emplace_back(json.at("step"), json.at("fingerprint"));
+    rows.back().kind = NumberOfKind(std::move(kind), loaded.kinds);
   }
-  if (checksum != record.at("checksum")) return std::nullopt;
-  rows.resize(std::min<std::size_t>(rows.size(), record.at("rows")));
   for (const std::uint64_t masked : record.value("masked", std::set<std::uint64_t>())) {
-    if (masked < rows.size()) rows[masked].fingerprint = HashOf(rows[masked].fingerprint);
+    if (masked < rows.size() && !std::exchange(rows[masked].is_masked, true))
+      rows[masked].fingerprint = HashOf(rows[masked].fingerprint);
   }
-  return rows;
+  return checksum == record.at("checksum");
+}
+
+// The consolidated description is written after all else that a row needs, and is on the disk
+// before the row's steps are released. It may hold a bare NaN, so it is not parsed as a whole.
+std::uint64_t RowsShownBy(const fs::path& archive) {
+  std::ostringstream all;
+  all << std::ifstream(archive / ".zmetadata").rdbuf();
+  const std::string text = std::move(all).str();
+  const std::size_t shape = text.find("\"shape\"", text.find("\"step/.zarray\":"));
+  const std::size_t start = text.find_first_of("0123456789", shape);
+  return start != std::string::npos ? std::strtoull(&text[start], nullptr, 10) : 0;
 }
 
 // Only the archive's own code can tell what an old folder shows, and clients do not have that.
@@ -71,27 +93,37 @@ Result<Shown> AskProgram(const fs::path& archive) {
 
 // Rows are logged, then described and then shown, so the reverse order finds all that they need.
 ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& describe,
-                      Status& status) {
+                      const ArchivedRows* earlier, Status& status) {
   ArchivedRows loaded{archive, describe};
   const auto read_shown = [&] {
     Result<Shown> shown = ReadRecord(Shown::FolderIn(archive), Shown::From);
     if (shown || shown.error().code != Code::kUnavailable) return shown;
     return describe ? describe(archive) : AskProgram(archive);
   };
-  std::ifstream numbers(archive / "step" / ".zarray");
-  const Result<Json> shown_rows = numbers ? Json::parse(numbers).at("shape").at(0) : Json(0);
+  const std::uint64_t shown_rows = RowsShownBy(archive);
   status = read_shown()
                .and_then([&](Shown shown) {
                  loaded.shown = std::move(shown);
                  return ReadRecord(LogFolderOf(archive));
                })
                .and_then([&](const Json& log) -> Status {
-                 std::optional<std::vector<ArchivedRow>> rows =
-                     RowsOfLog(archive, log, loaded.steps);
-                 if (!rows) return Fail(Damaged(LogFolderOf(archive), "its checksum is wrong"));
-                 rows->resize(std::min<std::size_t>(rows->size(), *shown_rows));
-                 loaded.rows = std::move(*rows);
-                 loaded.cluster = log.at("cluster");
+                 const bool goes_on = earlier != nullptr &&
+   earlier->log.value("masked", Json()) == log.value("masked", Json());
+ if (goes_on) {
+   loaded.kinds = earlier->kinds;
+ loaded.steps.reserve(earlier->steps.size() + kRowsAhead);
+ loaded.steps = earlier->steps;
+   loaded.rows.reserve(earlier->rows.size() + kRowsAhead);
+   for (const auto* part : {&earlier->rows, &earlier->unshown})
+     loaded.rows.insert(loaded.rows.end(), part->begin(), part->end());
+ }
+ if (!ReadLog(goes_on ? earlier->log : Json::object(), log, loaded))
+   return Fail(Damaged(LogFolderOf(archive), "its checksum is wrong"));
+ // After a rewind, fewer are shown before any is logged again.
+ const std::size_t shown = std::min({loaded.rows.size(), log.at("rows").get<std::size_t>(), shown_rows, RowsShownBy(archive)});
+ loaded.unshown.assign(loaded.rows.begin() + static_cast<std::ptrdiff_t>(shown), loaded.rows.end());
+ loaded.rows.resize(shown);
+loaded.cluster = log.at("cluster");
                  loaded.life = log.value("life", std::uint64_t{});
                  loaded.attempt = log.at("attempt");
                  loaded.has_missed = !log.value("missed", Json::array()).empty();
@@ -104,15 +136,14 @@ ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& des
   return loaded;
 }
 
-}  // namespace
-
-Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive, const Describe& describe) {
+Result<ArchivedRows> LoadAfter(const ArchivedRows* earlier, const fs::path& archive,
+                               const ArchivedRows::Describe& describe) {
   // A running archive may take rows back meanwhile.
-  constexpr int kTries = 5;
+  constexpr int kTries = 6;
   Status status;
   for (int each = 0; each < kTries; ++each) {
     try {
-      ArchivedRows loaded = LoadOnce(archive, describe, status);
+      ArchivedRows loaded = LoadOnce(archive, describe, each == 0 ? earlier : nullptr, status);
       if (status) return loaded;
     } catch (const Json::exception& error) {
       status = Fail(Damaged(archive, error.what()));
@@ -122,18 +153,53 @@ Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive, const Describe&
   return Fail(Code::kInvalidArgument, "{} is no archive", Quoted(archive.native()));
 }
 
-bool ArchivedRows::IsCurrent() const {
-  const Result<Json> now = ReadRecord(LogFolderOf(folder));
-  return now && *now == log && log.at("rows") == rows.size();
+}  // namespace
+
+Result<ArchivedRows> ArchivedRows::Load(const fs::path& archive, const Describe& describe) {
+  return LoadAfter(nullptr, archive, describe);
+}
+
+Result<ArchivedRows> ArchivedRows::Reload() const { return LoadAfter(this, folder, describe); }
+
+bool ArchivedRows::HasSameLog() const { return ReadRecord(LogFolderOf(folder)) == log; }
+
+bool ArchivedRows::IsCurrent() const { return HasSameLog() && log.at("rows") == rows.size(); }
+
+bool ArchivedRows::StepHad(const ShownVariable& variable, const ArchivedRow& row) const {
+  return row.last >= variable.since && !kinds[row.kind].lacking.contains(variable.series);
 }
 
 bool ArchivedRows::Has(const ShownVariable& variable, std::uint64_t row) const {
-  return variable.stored.fixed || !variable.array ||
-         (rows[row].last >= variable.since && !rows[row].lacking.contains(variable.series));
+  return variable.stored.fixed || !variable.array || StepHad(variable, rows[row]);
 }
 
-Status ArchivedRows::Read(const ShownVariable& variable, std::uint64_t row,
-                          const Target& piece) const {
+Status ArchivedRows::Read(const ShownVariable& variable, std::uint64_t row, const Target& piece,
+                          ByteView unwritten) const {
+  const ArraySpec& stored = variable.stored;
+  // The log has a row's mask before its counts do.
+  if (!variable.array && stored.dtype == DType::kInt64 && rows[row].is_masked) {
+    FillPiece(piece, Bytes(sizeof(std::int64_t)));
+    return {};
+  }
+  if (stored.dtype == piece.dtype) return ReadStored(variable, row, piece);
+  const std::size_t size = SizeOf(stored.dtype);
+  Bytes values(geometry::Elements(piece.box.count) * size);
+  Target wide{piece.array, piece.box, stored.dtype, values.data()};
+  wide.every = piece.every;
+  return ReadStored(variable, row, Spelt(wide)).map([&] {
+    for (std::size_t at = 0; at < values.size(); at += size) {
+      if (std::ranges::equal(ByteView(values).subspan(at, size), stored.fill))
+        std::ranges::copy(unwritten, &values[at]);
+    }
+    NarrowIntegers(size, SizeOf(piece.dtype), values);
+    Target packed = piece;
+    packed.every.assign(piece.every.size(), 1);
+    CopyFrom(values, piece.box, 0, packed);
+  });
+}
+
+Status ArchivedRows::ReadStored(const ShownVariable& variable, std::uint64_t row,
+                                const Target& piece) const {
   const bool has_rows = !variable.stored.fixed;
   const std::uint64_t chunk_rows = has_rows ? variable.chunks[0] : 1;
   const Dims tile(std::vector(variable.chunks.begin() + (has_rows ? 1 : 0), variable.chunks.end()));

@@ -15,7 +15,15 @@ struct ArchivedRow {
   Step step = 0;                  // The first of its period.
   std::uint64_t fingerprint = 0;  // That step's, or a hash of all that it was reduced from.
   Step last = 0;
+  std::uint32_t kind = 0;  // Its place in ArchivedRows::kinds.
+  bool is_masked = false;
+};
+
+// How rows differ from the description. An archive has few such.
+struct KindOfRow {
   std::set<std::uint32_t> lacking{};  // The series that none of its steps has.
+
+  bool operator==(const KindOfRow&) const = default;
 };
 
 struct ArchivedRows {
@@ -25,18 +33,29 @@ struct ArchivedRows {
 
   [[nodiscard]] static Result<ArchivedRows> Load(const std::filesystem::path& archive,
                                                  const Describe& describe = {});
-  // Whether the archive still has just these steps.
-  [[nodiscard]] bool IsCurrent() const;
+  // The same archive as it is now. It reads only the lines that the log has gained.
+  [[nodiscard]] Result<ArchivedRows> Reload() const;
 
+  // Whether the log is as it was, so that these rows stand.
+  [[nodiscard]] bool HasSameLog() const;
+  // Whether the archive still shows just these.
+  [[nodiscard]] bool IsCurrent() const;
+  [[nodiscard]] bool StepHad(const ShownVariable& variable, const ArchivedRow& row) const;
+  // What is stored once is there for every row.
   [[nodiscard]] bool Has(const ShownVariable& variable, std::uint64_t row) const;
-  // The piece has no axis for the row, which a fixed variable ignores.
+  // The piece has no axis for the row, which a fixed variable ignores. Integers that were widened
+  // for a mark may be read in their own type, with `unwritten` in its place.
   [[nodiscard]] Status Read(const ShownVariable& variable, std::uint64_t row,
-                            const Target& piece) const;
+                            const Target& piece, ByteView unwritten = {}) const;
+  [[nodiscard]] Status ReadStored(const ShownVariable& variable, std::uint64_t row,
+ const Target& piece) const;
 
   std::filesystem::path folder;
   Describe describe{};
   Shown shown{};
   std::vector<ArchivedRow> rows{};
+  std::vector<ArchivedRow> unshown{};  // Those of the log that follow.
+  std::vector<KindOfRow> kinds{};
   // Of the stream that it last followed.
   std::string cluster{};
   std::uint64_t life = 0;

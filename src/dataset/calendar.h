@@ -43,6 +43,9 @@ class Calendar {
   [[nodiscard]] bool Has(const Date& date) const;
   [[nodiscard]] Moment StartOf(const Date& date) const;
   [[nodiscard]] Period PeriodOf(Moment moment, Span span) const;
+  // Days are counted from one that depends only on the calendar.
+  [[nodiscard]] std::int64_t DayOf(const Date& date) const;
+  [[nodiscard]] Date DateOf(std::int64_t day) const;
   // In days, if all are equally long.
   [[nodiscard]] std::optional<int> LengthOf(Span span) const;
 
@@ -51,9 +54,7 @@ class Calendar {
  private:
   enum class Rule : std::uint8_t { kTable, kGregorian, kJulianThenGregorian, kUtc };
 
-  [[nodiscard]] std::int64_t DayOf(const Date& date) const;
   [[nodiscard]] std::int64_t DayByTable(const Date& date) const;
-  [[nodiscard]] Date DateOf(std::int64_t day) const;
   [[nodiscard]] Moment StartOfDay(std::int64_t day) const;
 
   Rule rule_ = Rule::kTable;

@@ -42,7 +42,7 @@ class Dataset::Parts {
       if (rows[each] >= outline.archived) {
         Status got = ReadLive(variable, rows[each], piece_of(each));
         if (got || !IsGone(got.error()) || outline.sources.archive.empty()) return got;
-        archive = ArchiveNow();
+        archive = ArchiveNow(/*wants_more=*/true);
         if (!archive || !PlaceIn(**archive, rows[each])) return got;
       }
       from_archive[each] = 1;
@@ -92,13 +92,21 @@ class Dataset::Parts {
     return archive && PlaceIn(**archive, row);
   }
 
-  [[nodiscard]] Result<Archive> ArchiveNow() const {
-    const std::scoped_lock lock(mutex_);
-    if (archive_ && archive_->IsCurrent()) return archive_;
-    const ArchivedRows::Describe describe = archive_ ? archive_->describe : nullptr;
-    return ArchivedRows::Load(outline.sources.archive, describe).map([&](ArchivedRows loaded) {
-      return archive_ = std::make_shared<const ArchivedRows>(std::move(loaded));
-    });
+  // Unless it `wants_more`, it may lack rows that were shown a moment ago.
+  [[nodiscard]] Result<Archive> ArchiveNow(bool wants_more = false) const {
+    std::unique_lock lock(mutex_);
+    const Archive known = archive_;
+    lock.unlock();
+    const auto serves = [&](const Archive& archive) {
+      return archive && (wants_more ? archive->IsCurrent() : archive->HasSameLog());
+    };
+    if (serves(known)) return known;
+    lock.lock();
+    if (archive_ != known && serves(archive_)) return archive_;
+    return (archive_ ? archive_->Reload() : ArchivedRows::Load(outline.sources.archive))
+        .map([&](ArchivedRows loaded) {
+          return archive_ = std::make_shared<const ArchivedRows>(std::move(loaded));
+        });
   }
 
   Outline outline;
@@ -132,11 +140,12 @@ class Dataset::Parts {
   [[nodiscard]] Status FillLacking(std::size_t number, std::uint64_t row,
                                    const Target& piece) const {
     const ArraySpec& variable = outline.variables[number];
-    if (variable.fill.empty() && variable.dtype != DType::kText) {
+    const Bytes& unwritten = outline.origins[number].unwritten;
+    if (variable.fill.empty() && unwritten.empty() && variable.dtype != DType::kText) {
       return Fail(Code::kHole, "step {} lacks {}, which has no fill value to mark that",
                   outline.rows[row].step, Quoted(variable.name));
     }
-    Bytes mark = variable.fill;
+    Bytes mark = unwritten.empty() ? variable.fill : unwritten;
     const Attribute* const own = FindAttribute(variable.attributes, "_FillValue");
     if (variable.dtype == DType::kText)
       mark = {std::byte(own != nullptr && own->texts.size() == 1 ? own->texts[0].c_str()[0] : 0)};
@@ -147,12 +156,15 @@ class Dataset::Parts {
   [[nodiscard]] Status ReadLive(std::size_t variable, std::uint64_t row, Target piece) const {
     const LiveRows& steps = live.value();
     return steps.Open(outline.rows[row].step, outline.rows[row].fingerprint)
-        .and_then([&](const OpenStep& step) {
+        .and_then([&](const OpenStep& step) -> Status {
           piece.array = outline.origins[variable].array;
           const std::vector<ArraySpec>& arrays = step.declaration().arrays;
           const auto array = std::ranges::find(arrays, piece.array, &ArraySpec::name);
           if (array == arrays.end()) return FillLacking(variable, row, piece);
-          return steps.Get(step, piece, *array, outline.variables[variable].fill);
+          Status got = steps.Get(step, piece, *array, outline.variables[variable].fill);
+          const Bytes& unwritten = outline.origins[variable].unwritten;
+          if (got || got.error().code != Code::kHole || unwritten.empty()) return got;
+          return steps.GetAroundHoles(step, piece, unwritten).map([](const auto& /*parts*/) {});
         });
   }
 
@@ -182,6 +194,8 @@ class Dataset::Parts {
     return PlaceIn(archive, row).and_then([&](std::uint64_t place) -> Status {
       if (stored == nullptr ? origin.stored.empty() : !archive.Has(*stored, place))
         return FillLacking(number, row, piece);
+      if (stored != nullptr && !origin.unwritten.empty() && stored->stored.fixed == variable.fixed)
+        return archive.Read(*stored, place, piece, origin.unwritten);
       // Floats that are stored once have no mark unless they have holes.
       if (stored != nullptr && (!origin.stored.empty() || HasSameUnits(archive)) &&
           stored->stored.dtype == variable.dtype && stored->stored.fixed == variable.fixed &&
@@ -246,7 +260,7 @@ Result<std::shared_ptr<Dataset::Parts>> OpenOnce(const Sources& sources,
   const Status joined = live != nullptr && *archive
                             ? Join(sources, **archive, client.value(), timeout, *listing)
                             : Status();
-  return joined.and_then([&] { return OutlineOf(sources, archive->get(), live, listing->steps); })
+  return joined.and_then([&] { return OutlineOf(sources, timeout, archive->get(), live, listing->steps); })
       .and_then([&](Outline outline) -> Result<std::shared_ptr<Dataset::Parts>> {
         if (outline.rows.empty()) {
           return Fail(
@@ -255,7 +269,6 @@ Result<std::shared_ptr<Dataset::Parts>> OpenOnce(const Sources& sources,
               *archive ? " in that range"
                        : " to show: check its name. Those that were freed are only in its archive");
         }
-        outline.timeout = timeout;
         (*parts)->outline = std::move(outline);
         return *parts;
       });
@@ -277,7 +290,7 @@ Result<Dataset> Dataset::Of(const std::shared_ptr<const ArchivedRows>& archive, 
                             std::uint64_t last) {
   const Sources sources{"", archive->folder, archive->rows.at(first).step,
                         archive->rows.at(last).step};
-  return OutlineOf(sources, archive.get(), nullptr, {}).map([&](Outline outline) {
+  return OutlineOf(sources, {}, archive.get(), nullptr, {}).map([&](Outline outline) {
     const auto parts = std::make_shared<Parts>(archive);
     parts->outline = std::move(outline);
     return Dataset(parts);
@@ -300,6 +313,12 @@ std::pair<Step, std::uint64_t> Dataset::StepOf(std::uint64_t row) const {
 std::optional<Step> Dataset::undated() const { return parts_->outline.undated; }
 const std::vector<Attribute>& Dataset::attributes() const { return parts_->outline.attributes; }
 const std::vector<ArraySpec>& Dataset::variables() const { return parts_->outline.variables; }
+
+const std::vector<Origin>& Dataset::origins() const { return parts_->outline.origins; }
+
+bool Dataset::is_reduced() const { return parts_->outline.is_reduced; }
+
+Step Dataset::step_end() const { return parts_->outline.step_end; }
 
 const ArraySpec* Dataset::VariableOf(std::string_view array) const {
   const std::vector<Origin>& origins = parts_->outline.origins;

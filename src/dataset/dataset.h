@@ -20,6 +20,22 @@ struct Sources {
   std::string archive{};  // Its folder. Empty: the live steps alone.
   Step first_step = 0;    // Only these rows are shown.
   Step last_step = kMaxStep;
+  bool may_lack_lost = false;  // For one who asks for rows by their steps, and so misses none.
+};
+
+// Where a variable's values are.
+struct Origin {
+  std::string array{};   // In live steps. Empty for one that is not in those.
+  std::string stored{};  // In the archive.
+  // For a fixed one, two rows that have it. The newest is the last to be freed, and the oldest the
+  // last to be rewound.
+  std::uint64_t row = 0;
+  std::uint64_t oldest_row = 0;
+  ArraySpec declared{};  // It has no name if the variable is Sluice's own.
+  // It is a netCDF file's variable, and lacks only what the model has left unwritten. So it reads
+  // as it would from that file.
+  bool is_as_written = false;
+  Bytes unwritten{};  // What those elements hold, if it has no `fill`.
 };
 
 // Its rows are fixed when it opens. It is an observer, and so holds and releases nothing. Any
@@ -50,6 +66,10 @@ class Dataset {
   // The record axis is the first of each that is not `fixed`, and all axes have names. `fill` marks
   // what is missing, if anything can. The first variable has the steps' numbers.
   [[nodiscard]] const std::vector<ArraySpec>& variables() const;
+  [[nodiscard]] const std::vector<Origin>& origins() const;  // By variable.
+  [[nodiscard]] bool is_reduced() const;                     // Its rows are statistics of steps.
+  // One past the last step of its rows, or of its archive if that is later.
+  [[nodiscard]] Step step_end() const;
   // The first that has this array's values, since its own name may differ. Null if none has.
   [[nodiscard]] const ArraySpec* VariableOf(std::string_view array) const;
 

@@ -7,6 +7,8 @@
 #include "dataset/records.h"
 #include "packing/marks.h"
 #include "packing/unaligned.h"
+#include "dataset/region.h"
+#include "dataset/roles.h"
 
 namespace sluice::dataset {
 namespace {
@@ -35,15 +37,40 @@ void ReplaceElements(ByteView old, ByteView mark, ByteSpan values) {
   }
 }
 
-bool GoesWithoutSaying(DType dtype, ByteView mark) {
-  constexpr long double kDefaultOfFloats = 9.9692099683868690e+36;
+template <class Float>
+void ReplaceNans(ByteView mark, ByteSpan values) {
+  for (std::size_t at = 0; at < values.size(); at += sizeof(Float)) {
+    if (std::isnan(packing::Load<Float>(&values[at])))
+      std::memcpy(&values[at], mark.data(), sizeof(Float));
+  }
+}
+
+bool GoesWithoutSaying(DType dtype, const Bytes& mark) {
+  if (dtype == DType::kInt32 || dtype == DType::kInt64) return mark == DefaultFillOfIntegers(dtype);
   const long double number = packing::RealOf(dtype, mark);
-  if (dtype == DType::kInt32) return number == -2'147'483'647;
-  if (dtype == DType::kInt64) return number == -9'223'372'036'854'775'806;
-  return std::isnan(number) || number == kDefaultOfFloats;
+  return std::isnan(number) || number == kDefaultFillOfFloats;
+}
+
+bool NamesNan(const ArraySpec& variable) {
+  bool names_it = false;
+  for (const char* name : packing::kMarkAttributes) {
+    packing::ForEachNumber(FindAttribute(variable.attributes, name), [&](DType of, ByteView mark) {
+      names_it = names_it || std::isnan(packing::RealOf(of, mark));
+    });
+  }
+  return names_it;
 }
 
 }  // namespace
+
+Bytes DefaultFillOfIntegers(DType dtype) {
+  if (!IsInteger(dtype)) return {};
+  const std::uint64_t half = std::uint64_t{1} << (8 * SizeOf(dtype) - 1);
+  const std::uint64_t inwards = SizeOf(dtype) == sizeof half ? 1 : 0;
+  Bytes fill = FillValue(DTypeName(dtype).starts_with('u') ? ~inwards : half + 1 + inwards);
+  fill.resize(SizeOf(dtype));
+  return fill;
+}
 
 int NetcdfTypeOf(DType dtype) {
   constexpr std::array kTypes{DType::kInt8,    DType::kText,    DType::kInt16, DType::kInt32,
@@ -78,32 +105,52 @@ std::vector<Attribute> NetcdfAttributes(std::vector<Attribute> attributes) {
   return attributes;
 }
 
-NetcdfForm::NetcdfForm(const ArraySpec& variable, bool is_axis)
-    : read_as_(variable.dtype), shown_(variable), mark_(variable.fill) {
-  shown_.name = NetcdfName(variable.name);
-  shown_.dims = Each(variable.dims, NetcdfName);
-  shown_.dtype = PlainTypeOf(read_as_);
+NetcdfForm::NetcdfForm(ArraySpec variable) : read_as_(variable.dtype), shown_(std::move(variable)) {
+  shown_.name = NetcdfName(shown_.name);
+  shown_.dims = Each(shown_.dims, NetcdfName);
+  if (!shown_.units.empty()) SetAttribute(Attribute::Of("units", shown_.units));
+  if (shown_.keep_bits > 0)
+    SetAttribute(Attribute::Of("quantization_nsb", static_cast<std::int32_t>(shown_.keep_bits)));
+}
+
+NetcdfForm NetcdfForm::AsItIs(ArraySpec variable) { return NetcdfForm(std::move(variable)); }
+
+NetcdfForm::NetcdfForm(const ArraySpec& variable, const Changes& changes) : NetcdfForm(variable) {
+  mark_ = variable.fill;
+  shown_.dtype = changes.narrows ? DType::kInt32 : PlainTypeOf(read_as_);
   if (IsComplex(read_as_)) {
     shown_.dims.emplace_back("complex");
     shown_.shape.push_back(2);
   }
   std::vector<Attribute>& attributes = shown_.attributes;
-  const auto set = [&](Attribute attribute) {
-    std::erase_if(attributes, [&](const Attribute& each) { return each.name == attribute.name; });
-    attributes.push_back(std::move(attribute));
-  };
   if (read_as_ != DType::kText) MarkAsTheModelDoes(variable);
   Bytes fill = mark_;
   fill.resize(fill.empty() ? 0 : SizeOf(shown_.dtype));
   if (IsShortFloat(read_as_)) WidenShortFloats(read_as_, fill);
+  if (!fill.empty() && !IsInteger(shown_.dtype) && !IsComplex(read_as_)) {
+    const auto is_nan = [](DType dtype, const Bytes& element) {
+      return !element.empty() && std::isnan(packing::RealOf(dtype, element));
+    };
+    if (is_nan(shown_.dtype, fill) && changes.mark_for_nan) {
+      const double mark = *changes.mark_for_nan;
+      fill = shown_.dtype == DType::kFloat64 ? Bytes(FillValue(mark))
+                                             : Bytes(FillValue(static_cast<float>(mark)));
+    }
+    marks_nan_ =
+        !is_nan(shown_.dtype, fill) && (is_nan(read_as_, variable.fill) || NamesNan(variable));
+  }
   const bool is_named = FindAttribute(variable.attributes, "_FillValue") != nullptr;
-  if (!fill.empty() && (is_named || !is_axis || !GoesWithoutSaying(shown_.dtype, fill)))
-    set({.name = "_FillValue", .dtype = shown_.dtype, .numbers = fill});
+  if (!fill.empty() && (is_named || !changes.is_axis || !GoesWithoutSaying(shown_.dtype, fill)))
+    SetAttribute({.name = "_FillValue", .dtype = shown_.dtype, .numbers = fill});
   shown_.fill = std::move(fill);
-  if (!variable.units.empty()) set(Attribute::Of("units", variable.units));
-  if (read_as_ == DType::kBool) set(Attribute::Of("dtype", "bool"));
-  if (variable.keep_bits > 0)
-    set(Attribute::Of("quantization_nsb", static_cast<std::int32_t>(variable.keep_bits)));
+  if (read_as_ == DType::kBool) SetAttribute(Attribute::Of("dtype", "bool"));
+  if (changes.unpacks) {
+    factor_ = static_cast<double>(FirstNumberOf(variable, "scale_factor", 1));
+    offset_ = static_cast<double>(FirstNumberOf(variable, "add_offset", 0));
+    std::erase_if(attributes, [](const Attribute& each) {
+      return each.name == "scale_factor" || each.name == "add_offset";
+    });
+  }
   // The mean of packed integers is a float64, and CF wants the scaling of floats in their own type.
   for (Attribute& each : attributes) {
     const bool scales = each.name == "scale_factor" || each.name == "add_offset";
@@ -112,6 +159,12 @@ NetcdfForm::NetcdfForm(const ArraySpec& variable, bool is_axis)
       each = Attribute::Of(each.name, static_cast<double>(narrow->front()));
   }
   attributes = NetcdfAttributes(std::move(attributes));
+}
+
+void NetcdfForm::SetAttribute(Attribute attribute) {
+  std::erase_if(shown_.attributes,
+                [&](const Attribute& each) { return each.name == attribute.name; });
+  shown_.attributes.push_back(std::move(attribute));
 }
 
 // CDO knows only one mark. So if the model names its own, the holes get that one too.
@@ -147,17 +200,26 @@ void NetcdfForm::MarkAsTheModelDoes(const ArraySpec& variable) {
 }
 
 std::size_t NetcdfForm::element_bytes() const {
-  return std::max(SizeOf(read_as_), SizeOf(shown_.dtype));
+  return SizeOf(IsComplex(read_as_) ? read_as_ : shown_.dtype);
 }
+
+std::size_t NetcdfForm::room_bytes() const { return std::max(SizeOf(read_as_), element_bytes()); }
 
 void NetcdfForm::Translate(ByteSpan values) const {
   constexpr std::array kBySize{ReplaceElements<1>, ReplaceElements<2>, ReplaceElements<4>,
                                ReplaceElements<8>, ReplaceElements<16>};
   const std::size_t size = SizeOf(read_as_);
+  const std::size_t count = values.size() / room_bytes();
   for (const Bytes& old : replaced_)
-    kBySize.at(std::countr_zero(size))(old, mark_,
-                                       values.first(values.size() / element_bytes() * size));
+    kBySize.at(std::countr_zero(size))(old, mark_, values.first(count * size));
   if (IsShortFloat(read_as_)) WidenShortFloats(read_as_, values);
+  if (element_bytes() < size) NarrowIntegers(size, element_bytes(), values);
+  for (std::size_t each = 0; (factor_ != 1 || offset_ != 0) && each < count; ++each) {
+    const double real = packing::Load<double>(&values[each * size]) * factor_ + offset_;
+    std::memcpy(&values[each * size], &real, sizeof real);
+  }
+  if (marks_nan_ && shown_.dtype == DType::kFloat32) ReplaceNans<float>(shown_.fill, values);
+  if (marks_nan_ && shown_.dtype == DType::kFloat64) ReplaceNans<double>(shown_.fill, values);
 }
 
 }  // namespace sluice::dataset

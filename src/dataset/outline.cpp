@@ -9,6 +9,8 @@
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
+#include "dataset/netcdf_form.h"
+#include "dataset/region.h"
 
 namespace sluice::dataset {
 namespace {
@@ -33,10 +35,19 @@ ArraySpec AsShown(const ArraySpec& array) {
   return shown;
 }
 
+// A file's integers that have no mark keep their type, and have netCDF's own where unwritten.
+void ShowAsWritten(ArraySpec& variable, Origin& origin) {
+  origin.is_as_written = true;
+  if (!IsInteger(origin.declared.dtype) || !packing::StoredMarks(origin.declared).empty()) return;
+  variable.dtype = origin.declared.dtype;
+  variable.fill.clear();
+  origin.unwritten = DefaultFillOfIntegers(variable.dtype);
+}
+
 class Outliner {
  public:
-  Outliner(const Sources& sources, const ArchivedRows* archive, const LiveRows* live)
-      : outline_{sources}, archive_(archive), live_(live) {
+  Outliner(const Sources& sources, Timeout timeout, const ArchivedRows* archive, const LiveRows* live)
+      : outline_{sources, timeout}, archive_(archive), live_(live) {
     AddVariable({.name = "step",
                  .dtype = DType::kInt64,
                  .shape = {},
@@ -46,22 +57,29 @@ class Outliner {
 
   void AddArchive() {
     const Sources& sources = outline_.sources;
-    for (const ArchivedRow& row : archive_->rows) {
-      if (row.step >= sources.first_step && row.step <= sources.last_step)
-        outline_.rows.push_back({row.step, row.fingerprint});
-    }
+    const std::vector<ArchivedRow>& all = archive_->rows;
+    auto next = std::ranges::lower_bound(all, sources.first_step, {}, &ArchivedRow::step);
+    first_place_ = next - all.begin();
+    for (; next != all.end() && next->step <= sources.last_step; ++next)
+      outline_.rows.push_back({next->step, next->fingerprint});
     outline_.archived = outline_.rows.size();
+    outline_.is_reduced = archive_->shown.IsReduced();
+    if (!archive_->rows.empty()) outline_.step_end = archive_->rows.back().last + 1;
     if (outline_.rows.empty()) return;
-    first_place_ = std::ranges::count_if(
-        archive_->rows, [&](const ArchivedRow& row) { return row.step < sources.first_step; });
     outline_.attributes = archive_->shown.attributes;
     std::map<std::string, std::string> vacated;  // Names of values that no shown row has, by array.
+    Declaration declared_all;
+    for (const ShownVariable& each : archive_->shown.variables) {
+      if (each.array) declared_all.arrays.push_back(*each.array);
+    }
+    const ArrayNames coordinates = CoordinatesOf({}, declared_all);
     for (const ShownVariable& each : archive_->shown.variables) {
       const bool counts_only = !each.array;
       if (counts_only ? live_ != nullptr : each.since > LastArchived()) continue;
       const Step replaced = ReplacedFrom(each);
       ArraySpec variable = each.stored;
-      if (replaced <= outline_.rows.front().step) {
+      if (replaced <= outline_.rows.front().step ||
+          (!counts_only && !coordinates.contains(each.array->name) && IsGoneBy(each, replaced))) {
         vacated.try_emplace(each.array->name, variable.name);
         continue;
       }
@@ -75,8 +93,10 @@ class Outliner {
       const auto since = std::ranges::lower_bound(outline_.rows, each.since, {}, &Row::step);
       const std::size_t row =
           std::min<std::size_t>(since - outline_.rows.begin(), outline_.archived - 1);
-      AddVariable(std::move(variable),
-                  {counts_only ? "" : each.array->name, each.stored.name, row});
+      const ArraySpec declared = each.array.value_or(ArraySpec());
+      Origin origin{declared.name, each.stored.name, row, row, declared};
+      if (each.is_as_written) ShowAsWritten(variable, origin);
+      AddVariable(std::move(variable), std::move(origin));
     }
   }
 
@@ -86,6 +106,7 @@ class Outliner {
     outline_.rows.push_back({step.step(), step.fingerprint()});
     const bool repeats = last_ != nullptr && (last_ == &declaration || *last_ == declaration);
     last_ = declarations_.emplace_back(&declaration);
+    if (!repeats) NoteLeftOut(declaration);
     Status status;
     for (const ArraySpec& array : declaration.arrays) {
       if (!status || IsAdiosMetadata(array)) continue;
@@ -108,6 +129,16 @@ class Outliner {
   }
 
   Outline Finish() && {
+    Renames renames;
+    for (std::size_t each = 0; each < outline_.variables.size(); ++each) {
+      const std::string& array = outline_.origins[each].array;
+      const std::string& name = outline_.variables[each].name;
+      if (name != array && IsVariableOf(array, name)) renames.emplace(array, name);
+    }
+    for (ArraySpec& variable : outline_.variables) RenameReferences(renames, variable.attributes);
+    RenameReferences(renames, outline_.attributes);
+    if (!outline_.rows.empty())
+      outline_.step_end = std::max(outline_.step_end, outline_.rows.back().step + 1);
     const Declaration all{.arrays = outline_.variables, .attributes = outline_.attributes};
     outline_.axis = RecordAxisOf(all).value_or("step");
     outline_.undated = FirstUndated(all);
@@ -128,6 +159,29 @@ class Outliner {
     std::uint64_t fixed_sum = 0;       // A step with this one has those values.
   };
 
+  // A file would have no place for what is missing there, so the variable needs its mark.
+  void NoteLeftOut(const Declaration& step) {
+    std::set<std::string_view> names;
+    for (const ArraySpec& array : step.arrays) names.insert(array.name);
+    for (const auto& [name, known] : arrays_) {
+      if (!names.contains(name) && !outline_.variables[known.variable].fixed)
+        outline_.origins[known.variable].is_as_written = false;
+    }
+  }
+
+  // Only the ranks of a shared file or of tiles can leave a part of an array out.
+  [[nodiscard]] Result<bool> IsAsWritten(const OpenStep& step, const ArraySpec& array) const {
+    const Declaration& declaration = step.declaration();
+    if (!ToldAxisOf(declaration.attributes) || (outline_.rows.size() > 1 && !array.fixed))
+      return false;
+    if (declaration.participants == 1 || core::ArrayBytes(array) == 0) return true;
+    const Box whole = geometry::Whole(array.shape);
+    return step.HolesWithin(array.name, whole, outline_.timeout)
+        .map([&](const std::vector<Box>& holes) {
+          return holes.empty() || holes == std::vector{whole};
+        });
+  }
+
   [[nodiscard]] bool Has(std::size_t row, const Known& known) const {
     if (row < outline_.archived)
       return known.stored != nullptr && archive_->Has(*known.stored, first_place_ + row);
@@ -136,7 +190,9 @@ class Outliner {
   }
 
   [[nodiscard]] std::optional<Step> FirstUndated(const Declaration& all) const {
-    const auto time = arrays_.find(outline_.axis);
+    const ArraySpec* const clock = TimeAmong(all.arrays, ToldAxisOf(all.attributes).value_or(""));
+    if (clock == nullptr || !(HasDates(*clock) || clock->name == outline_.axis)) return std::nullopt;
+    const auto time = arrays_.find(outline_.origins[clock - all.arrays.data()].array);
     if (time == arrays_.end()) return std::nullopt;
     std::vector<std::size_t> dated;
     std::vector<std::size_t> undated;
@@ -160,6 +216,14 @@ class Outliner {
     return std::ranges::lower_bound(archive_->rows, outline_.rows.back().step, {},
                                     &ArchivedRow::step)
         ->last;
+  }
+
+  // Whether it is fixed, and no shown row has it before the step that replaces it.
+  [[nodiscard]] bool IsGoneBy(const ShownVariable& variable, Step replaced) const {
+    const std::span rows = std::span(archive_->rows).subspan(first_place_, outline_.archived);
+    return variable.stored.fixed && std::ranges::none_of(rows, [&](const ArchivedRow& row) {
+             return row.step < replaced && archive_->StepHad(variable, row);
+           });
   }
 
   // The step from which a fixed array has other values than this variable's.
@@ -196,9 +260,13 @@ class Outliner {
   Status AddArray(const OpenStep& step, const ArraySpec& array, std::string name) {
     ArraySpec variable = AsShown(array);
     variable.name = std::move(name);
-    variable.fixed = array.fixed || IsCoordinateOfItsAxis(array);
+    variable.fixed = array.fixed || IsCoordinateOfItsAxis(array, step.declaration());
     Known& known = arrays_[array.name] = {array, outline_.variables.size()};
-    AddVariable(std::move(variable), {array.name, "", outline_.rows.size() - 1});
+    Origin origin{.array = array.name, .row = outline_.rows.size() - 1, .declared = array};
+    const Result<bool> is_as_written = IsAsWritten(step, array);
+    if (!is_as_written) return Fail(is_as_written.error());
+    if (*is_as_written) ShowAsWritten(variable, origin);
+    AddVariable(std::move(variable), std::move(origin));
     if (!array.fixed || array.shared)
       return outline_.variables.back().fixed ? CheckValues(step, array, known) : Status();
     known.fixed_sum = client::ArchiveCalls::FixedSumOf(step);
@@ -221,10 +289,16 @@ class Outliner {
     const Target whole = Spelt(
         {known.declared.name, geometry::Whole(variable.shape), variable.dtype, values.data()});
     if (values.empty()) return Checksum{};
+    const Bytes& unwritten = outline_.origins[known.variable].unwritten;
     const Status read = step != nullptr ? live_->Get(*step, whole, known.declared, variable.fill)
-                                        : archive_->Read(*known.stored, 0, whole);
+                                        : archive_->Read(*known.stored, 0, whole, unwritten);
     if (read || step == nullptr || read.error().code != Code::kHole)
       return read.map([&] { return ChecksumOf(values); });
+    if (!unwritten.empty()) {
+      return live_->GetAroundHoles(*step, whole, unwritten).map([&](const auto& /*parts*/) {
+        return ChecksumOf(values);
+      });
+    }
     // Its holes must not pass for zeros that were put.
     return live_->GetAroundHoles(*step, whole, Bytes(SizeOf(variable.dtype)))
         .map([&](const std::vector<Target>& /*parts*/) { return HashOf(ChecksumOf(values)); });
@@ -279,21 +353,9 @@ class Outliner {
 
 }  // namespace
 
-Target Spelt(Target piece) {
-  const std::size_t axes = piece.box.count.size();
-  if (piece.every.empty()) piece.every.assign(axes, 1);
-  if (!piece.strides.empty()) return piece;
-  piece.strides.resize(axes);
-  for (std::uint64_t axis = axes, stride = SizeOf(piece.dtype); axis-- > 0;) {
-    piece.strides[axis] = static_cast<std::int64_t>(stride);
-    stride *= piece.box.count[axis];
-  }
-  return piece;
-}
-
-Result<Outline> OutlineOf(const Sources& sources, const ArchivedRows* archive, const LiveRows* live,
+Result<Outline> OutlineOf(const Sources& sources, Timeout timeout, const ArchivedRows* archive, const LiveRows* live,
                           std::span<const OpenStep> steps) {
-  Outliner outliner(sources, archive, live);
+  Outliner outliner(sources, timeout, archive, live);
   if (archive != nullptr) outliner.AddArchive();
   for (const OpenStep& step : steps) {
     if (Status added = outliner.AddStep(step); !added) return Fail(added.error());

@@ -12,16 +12,6 @@ struct Row {
   std::uint64_t fingerprint = 0;
 };
 
-// Where a variable's values are.
-struct Origin {
-  std::string array{};   // In live steps. Empty for one that is not in those.
-  std::string stored{};  // In the archive.
-  // For a fixed one, two rows that have it. The newest is the last to be freed, and the oldest the
-  // last to be rewound.
-  std::uint64_t row = 0;
-  std::uint64_t oldest_row = 0;
-};
-
 struct Outline {
   Sources sources;
   Timeout timeout{};
@@ -32,13 +22,12 @@ struct Outline {
   std::vector<ArraySpec> variables{};
   std::vector<Origin> origins{};  // By variable.
   std::optional<Step> undated{};
+  bool is_reduced = false;
+  Step step_end = 0;
 };
 
 // `steps` are the live ones that follow the archive's rows, in order.
-[[nodiscard]] Result<Outline> OutlineOf(const Sources& sources, const ArchivedRows* archive,
+[[nodiscard]] Result<Outline> OutlineOf(const Sources& sources, Timeout timeout, const ArchivedRows* archive,
                                         const LiveRows* live, std::span<const OpenStep> steps);
-
-// Its `strides` and `every` are those of packed memory, unless it has others.
-[[nodiscard]] Target Spelt(Target piece);
 
 }  // namespace sluice::dataset

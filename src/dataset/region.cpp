@@ -3,10 +3,23 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <cstring>
 
 #include "client/pieces/pieces.h"
 
 namespace sluice::dataset {
+
+Target Spelt(Target piece) {
+  const std::size_t axes = piece.box.count.size();
+  if (piece.every.empty()) piece.every.assign(axes, 1);
+  if (!piece.strides.empty()) return piece;
+  piece.strides.resize(axes);
+  for (std::uint64_t axis = axes, stride = SizeOf(piece.dtype); axis-- > 0;) {
+    piece.strides[axis] = static_cast<std::int64_t>(stride);
+    stride *= piece.box.count[axis];
+  }
+  return piece;
+}
 
 Box BoundsOf(const Target& piece) {
   Box bounds = piece.box;
@@ -68,6 +81,11 @@ bool Holds(const Target& piece, ByteView element) {
     }
   }
   return false;
+}
+
+void NarrowIntegers(std::size_t from, std::size_t to, ByteSpan integers) {
+  for (std::size_t each = 0; each < integers.size() / from; ++each)
+    std::memmove(&integers[each * to], &integers[each * from], to);
 }
 
 Status InParallel(std::size_t count, const std::function<Status(std::size_t)>& run) {

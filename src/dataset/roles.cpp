@@ -9,14 +9,18 @@
 #include "geometry/box.h"
 #include "packing/decoding_attributes.h"
 #include "protocol/declaration.h"
+#include "packing/marks.h"
 
 namespace sluice::dataset {
 namespace {
 
+constexpr std::array<std::string_view, 7> kNamingCoordinates{
+    "coordinates",   "bounds",        "climatology", "grid_mapping",
+    "cell_measures", "formula_terms", "geometry"};
+
 std::vector<std::string> NamedBy(const ArraySpec& array) {
   std::vector<std::string> names = array.dims;
-  for (const std::string_view attribute : {"coordinates", "bounds", "climatology", "grid_mapping",
-                                           "cell_measures", "formula_terms", "geometry"}) {
+  for (const std::string_view attribute : kNamingCoordinates) {
     std::vector<std::string> words;
     boost::split(words, TextAttribute(array, attribute), boost::is_space());
     for (std::string& word : words) {
@@ -49,6 +53,12 @@ std::string TextAttribute(const ArraySpec& array, std::string_view name) {
   if (name == "units" && !array.units.empty()) return array.units;
   const Attribute* const found = FindAttribute(array.attributes, name);
   return found != nullptr ? boost::trim_copy(boost::join(found->texts, " ")) : "";
+}
+
+long double FirstNumberOf(const ArraySpec& array, std::string_view name, long double otherwise) {
+  const Attribute* const found = FindAttribute(array.attributes, name);
+  if (found == nullptr || found->numbers.empty()) return otherwise;
+  return packing::RealOf(found->dtype, ByteView(found->numbers).first(SizeOf(found->dtype)));
 }
 
 bool HasDates(const ArraySpec& array) {
@@ -86,9 +96,47 @@ std::vector<std::string> DimensionsOf(const ArraySpec& spec) {
   return dims;
 }
 
-// An axis of one place is a model's way to give the time, which changes.
-bool IsCoordinateOfItsAxis(const ArraySpec& array) {
-  return IsNamedAfterItsAxis(array) && array.shape[0] > 1 && core::ArrayBytes(array) <= 32 * kMiB;
+// An axis of one place is a model's way to give the time, which changes. A file's record says by
+// itself what is fixed.
+bool IsCoordinateOfItsAxis(const ArraySpec& array, const Declaration& step) {
+  return IsNamedAfterItsAxis(array) && array.shape[0] > 1 && core::ArrayBytes(array) <= 32 * kMiB &&
+         ToldAxisOf(step.attributes).value_or("").empty();
+}
+
+bool IsVariableOf(std::string_view array, std::string_view variable) {
+  if (array.empty()) return false;
+  // An archive spells some signs as %2F.
+  for (const char letter : array) {
+    const std::string spelt = fmt::format("%{:02X}", static_cast<unsigned char>(letter));
+    if (!variable.starts_with(spelt) && !variable.starts_with(letter)) return false;
+    variable.remove_prefix(variable.starts_with(spelt) ? spelt.size() : 1);
+  }
+  return variable.find_first_not_of('_') == std::string_view::npos;
+}
+
+void RenameReferences(const Renames& renames, std::vector<Attribute>& attributes) {
+  for (Attribute& each : attributes) {
+    const bool names_arrays = std::ranges::count(kNamingCoordinates, each.name) > 0 ||
+                              each.name == "ancillary_variables" || each.name == kReplacedAttribute;
+    if (renames.empty() || !names_arrays || each.texts.size() != 1) continue;
+    std::vector<std::string> words;
+    boost::split(words, each.texts.front(), boost::is_any_of(" "));
+    for (std::string& word : words) {
+      const bool has_colon = each.name == "grid_mapping" && word.ends_with(':');
+      const auto renamed = renames.find(word.substr(0, word.size() - (has_colon ? 1 : 0)));
+      if (renamed != renames.end()) word = renamed->second + (has_colon ? ":" : "");
+    }
+    each.texts.front() = boost::join(words, " ");
+  }
+}
+
+std::vector<ArraySpec> WithoutRecordAxis(std::vector<ArraySpec> variables) {
+  for (ArraySpec& each : variables) {
+    if (each.fixed) continue;
+    each.dims.erase(each.dims.begin());
+    each.shape.erase(each.shape.begin());
+  }
+  return variables;
 }
 
 bool IsAdiosMetadata(const ArraySpec& array) {
@@ -112,7 +160,11 @@ std::string_view ChangeOf(const ArraySpec& before, const ArraySpec& now) {
 }
 
 bool MayHaveEditions(const ArraySpec& array, const Declaration& step) {
-  return array.fixed && array.shape.size() < 2 && !CoordinatesOf({}, step).contains(array.name);
+  if (!array.fixed || array.shape.size() > 1) return false;
+  // A fixed date that nothing names, such as a leg's start, is no step's time.
+  return std::ranges::none_of(step.arrays, [&](const ArraySpec& other) {
+    return std::ranges::count(NamedBy(other), array.name) > 0;
+  });
 }
 
 std::string EditionOf(const std::string& array, Step since) {

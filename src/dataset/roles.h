@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <map>
 
 #include "sluice/model.h"
 
@@ -24,6 +25,8 @@ inline constexpr const char* kRecordDimension = "sluice_record_dim";
 
 // Empty if it has no such attribute. "units" are also those that it declares.
 [[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
+[[nodiscard]] long double FirstNumberOf(const ArraySpec& array, std::string_view name,
+                                        long double otherwise);
 
 // Its units count from a date, or its digits spell one.
 [[nodiscard]] bool HasDates(const ArraySpec& array);
@@ -35,7 +38,17 @@ inline constexpr const char* kRecordDimension = "sluice_record_dim";
 [[nodiscard]] std::vector<std::string> DimensionsOf(const ArraySpec& spec);
 [[nodiscard]] bool IsNamedAfterItsAxis(const ArraySpec& array);
 // It has no record axis, though it need not be fixed.
-[[nodiscard]] bool IsCoordinateOfItsAxis(const ArraySpec& array);
+[[nodiscard]] bool IsCoordinateOfItsAxis(const ArraySpec& array, const Declaration& step);
+
+// Whether that is the array's own name, as a dataset or an archive may have changed it. That of an
+// extreme, a sum or a later edition is not.
+[[nodiscard]] bool IsVariableOf(std::string_view array, std::string_view variable);
+using Renames = std::map<std::string, std::string>;  // The new names, by the old.
+// In the attributes by which CF leads from one array to another.
+void RenameReferences(const Renames& renames, std::vector<Attribute>& attributes);
+// A dataset's variables, as arrays of one step.
+[[nodiscard]] std::vector<ArraySpec> WithoutRecordAxis(std::vector<ArraySpec> variables);
+
 // The ADIOS2 plugin's own. Their lengths vary, and their means would be nonsense.
 [[nodiscard]] bool IsAdiosMetadata(const ArraySpec& array);
 [[nodiscard]] bool IsTime(const ArraySpec& array);

@@ -1,6 +1,13 @@
 #include "dataset/shown.h"
+#include <algorithm>
 
 namespace sluice::dataset {
+
+bool Shown::IsReduced() const {
+  return std::ranges::any_of(variables, [](const ShownVariable& each) {
+    return !each.array && each.stored.name == "step_count";
+  });
+}
 
 Json Shown::ToJson() const {
   const auto variable_json = [](const ShownVariable& each) -> Json {
@@ -8,7 +15,8 @@ Json Shown::ToJson() const {
             {"chunks", std::vector<std::uint64_t>(each.chunks)},
             {"array", each.array ? ArrayJson(*each.array) : Json()},
             {"since", each.since},
-            {"series", each.series}};
+            {"series", each.series},
+ {"is_as_written", each.is_as_written}};
   };
   return {{"stream", TextJson(stream)},
           {"takes_all", takes_all},
@@ -21,7 +29,7 @@ Shown Shown::From(const Json& json) {
     const Json& array = each.at("array");
     return {ArrayFrom(each.at("stored")), each.at("chunks").get<std::vector<std::uint64_t>>(),
             array.is_null() ? std::nullopt : std::optional(ArrayFrom(array)), each.at("since"),
-            each.at("series")};
+            each.at("series"), each.value("is_as_written", false)};
   };
   return {TextFrom(json.at("stream")), json.at("takes_all"),
           Each(json.at("attributes"), AttributeFrom), Each(json.at("variables"), variable_from)};

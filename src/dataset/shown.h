@@ -14,6 +14,7 @@ struct ShownVariable {
   std::optional<ArraySpec> array{};
   Step since = 0;
   std::uint32_t series = 0;
+  bool is_as_written = false;  // As in Origin.
   bool operator==(const ShownVariable&) const = default;
 };
 
@@ -28,6 +29,7 @@ struct Shown {
   [[nodiscard]] static std::filesystem::path FolderIn(const std::filesystem::path& archive) {
     return archive / ".sluice" / "shown";
   }
+  [[nodiscard]] bool IsReduced() const;
   [[nodiscard]] Json ToJson() const;
   [[nodiscard]] static Shown From(const Json& json);
 };

@@ -30,9 +30,10 @@ int DefineAttributes(const RealFile& file, int variable, const std::vector<Attri
 
 int DefineView(const RealFile& file, const View& view) {
   const NC_Dispatch& calls = file.calls();
-  const std::string axis = dataset::NetcdfName(view.dataset().axis());
+  const std::string& axis = view.axis();
   std::map<std::string, int> dimensions;
-  int status = calls.def_dim(file.id(), axis.c_str(), NC_UNLIMITED, &dimensions[axis]);
+  int status = NC_NOERR;
+  if (!axis.empty()) status = calls.def_dim(file.id(), axis.c_str(), NC_UNLIMITED, &dimensions[axis]);
   for (const ArraySpec& variable : view.Variables()) {
     std::vector<int> ids;
     for (const std::string& name : variable.dims) {

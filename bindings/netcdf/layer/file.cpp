@@ -54,7 +54,7 @@ Status File::Begin() {
 
 Status File::Resume() {
   if (Status read = Refresh(); !read) return read;
-  if (place_.view() != nullptr) records_ = place_.view()->dataset().rows();
+  if (place_.view() != nullptr) records_ = place_.view()->Records();
   const Stub& stub = place_.stub();
   arrears_ = Decode<Arrears>(place_.unsent()).value_or(Arrears());
   // Ranks of 0.6.0 did not note that they had kept the values of a file that is one step.

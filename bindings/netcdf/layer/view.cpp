@@ -1,43 +1,55 @@
 #include "layer/view.h"
 
 #include "dataset/records.h"
-#include "dataset/roles.h"
-#include "layer/layout.h"
+#include "dataset/constants.h"
+#include <algorithm>
 
 namespace sluice::netcdf {
 
-View::View(OpenedView opened)
-    : reading_(std::move(opened.dataset)), receipt_(std::move(opened.receipt)) {
-  const std::vector<ArraySpec>& all = reading_.dataset().variables();
-  for (const ArraySpec& variable : all) {
-    // Beside a time, CDO would take the steps' numbers for a field.
-    if (&variable == all.data() && variable.name != reading_.dataset().axis()) continue;
-    const bool is_axis = dataset::IsNamedAfterItsAxis(variable) ||
-                         std::ranges::any_of(all, [&](const ArraySpec& owner) {
-                           return dataset::HasAsBounds(owner, variable.name);
-                         });
-    shown_.push_back({&variable, {variable, is_axis}});
-  }
+namespace {
+
+// A row that cannot be read is left for the program to meet.
+dataset::NetcdfLayout LayoutOfView(const dataset::Dataset& rows) {
+  dataset::Constants constants;
+  const auto only_row = [&](const ArraySpec& variable) {
+    return constants.OnlyRowOf(rows, variable).value_or(std::nullopt);
+  };
+  return dataset::NetcdfLayout::Of(
+             rows, {.rows = rows.rows(), .all_rows = rows.rows(), .only_row = only_row})
+      .value();
 }
+
+}  // namespace
+
+View::View(OpenedView opened)
+    : reading_(std::move(opened.dataset)), receipt_(std::move(opened.receipt)), layout_(LayoutOfView(reading_.dataset())) {}
 
 std::vector<ArraySpec> View::Variables() const {
-  return dataset::Each(shown_, [](const Shown& each) { return each.form.shown(); });
+  return dataset::Each(layout_.variables, [](const auto& each) { return each.form.shown(); });
 }
 
-std::vector<Attribute> View::Attributes() const {
-  std::vector<Attribute> all = dataset::NetcdfAttributes(dataset().attributes());
-  std::erase_if(all, [](const Attribute& each) { return each.name == kRecordDimension; });
-  return all;
+std::uint64_t View::Records() const {
+  const auto first = std::ranges::find_if(
+      layout_.variables, [](const auto& each) { return !each.form.shown().fixed; });
+  return first != layout_.variables.end() ? first->form.shown().shape.front() : dataset().rows();
 }
 
 Result<bool> View::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
-  const ArraySpec& variable = *shown_[id].variable;
-  const dataset::NetcdfForm& form = shown_[id].form;
+  const dataset::NetcdfVariable& shown = layout_.variables[id];
+  const ArraySpec& variable = dataset().variables()[shown.number];
+  const dataset::NetcdfForm& form = shown.form;
   const DType dtype = form.shown().dtype;
-  const std::size_t axes = variable.shape.size();
-  const Slab own{slab.start.first(axes), slab.count.first(axes),
-                 slab.stride.first(std::min(axes, slab.stride.size()))};
-  const std::size_t bytes = own.elements() * form.element_bytes();
+  std::vector<std::size_t> start;
+  std::vector<std::size_t> count;
+  std::vector<std::ptrdiff_t> stride;
+  for (const std::optional<std::size_t> axis : shown.axes) {
+    const std::size_t only = start.empty() ? shown.only_row : 0;
+    start.push_back(axis ? slab.start[*axis] : only);
+    count.push_back(axis ? slab.count[*axis] : 1);
+    stride.push_back(axis ? static_cast<std::ptrdiff_t>(slab.Stride(*axis)) : 1);
+  }
+  const Slab own{start, count, stride};
+  const std::size_t bytes = own.elements() * form.room_bytes();
   const bool is_direct = to.dtype == dtype && bytes == slab.elements() * SizeOf(dtype);
   if (!is_direct) scratch_.resize(std::max(scratch_.size(), bytes));
   const ByteSpan values(is_direct ? to.data : scratch_.data(), bytes);
@@ -49,7 +61,7 @@ Result<bool> View::Read(std::size_t id, Slab slab, Memory<std::byte> to) {
     if (bytes > slab.elements() * SizeOf(dtype)) {  // One part of each complex number.
       for (std::size_t i = 0; i < slab.elements(); ++i) {
         std::memmove(&values[i * SizeOf(dtype)],
-                     &values[(2 * i + slab.start[axes]) * SizeOf(dtype)], SizeOf(dtype));
+                     &values[(2 * i + slab.start.back()) * SizeOf(dtype)], SizeOf(dtype));
       }
     }
     return Convert({values.data(), dtype}, to, slab.elements());

@@ -71,7 +71,8 @@ Json SeriesJson(const Series& one) {
           {"misses_times", one.times.misses_some},
           {"plain_units", TextJson(one.times.plain_units)},
           {"fixed_sum", one.fixed_sum},
-          {"is_edition", one.is_edition}};
+          {"is_edition", one.is_edition},
+{"is_as_written", one.is_as_written}};
 }
 
 Series SeriesFrom(const Json& json, std::uint64_t mark) {
@@ -96,7 +97,8 @@ Series SeriesFrom(const Json& json, std::uint64_t mark) {
       .descends = json.value("descends", false),
       .times = {json.value("misses_times", false), TextFrom(json.value("plain_units", Json("")))},
       .fixed_sum = json.value("fixed_sum", std::uint64_t{}),
-      .is_edition = json.value("is_edition", false)};
+      .is_edition = json.value("is_edition", false),
+.is_as_written = json.value("is_as_written", false)};
 }
 
 Json RecipeJson(const Recipe& recipe) {
@@ -229,6 +231,16 @@ bool Catalog::InOnePeriod(const LoggedStep& one, const LoggedStep& other) const 
 
 bool Catalog::EndsPeriod(const LoggedStep& step) const {
   return recipe.span ? step.dating.ends_period : !InOnePeriod(step, {step.step + recipe.every});
+}
+
+dataset::Renames Catalog::Renamed() const {
+  dataset::Renames renames;
+  for (const Series& one : series) {
+    const std::string& array = one.declared.name;
+    const std::string& variable = one.variables.front();
+    if (variable != array && dataset::IsVariableOf(array, variable)) renames.emplace(array, variable);
+  }
+  return renames;
 }
 
 std::vector<ArraySpec> Catalog::Declared() const {

@@ -9,6 +9,7 @@
 #include "archive/series/recipe.h"
 #include "archive/series/step_log.h"
 #include "archive/storage.h"
+#include "dataset/roles.h"
 
 namespace sluice::archive {
 
@@ -44,6 +45,7 @@ struct Series {
   Times times{};                // Of all the steps that have had it.
   std::uint64_t fixed_sum = 0;  // A step with this one has the same values, if it is fixed.
   bool is_edition = false;  // It has the later values of a fixed array that an earlier series has.
+  bool is_as_written = false;  // As in dataset::Origin.
 
   [[nodiscard]] bool HasOnlyMeans() const {
     return std::ranges::all_of(statistics, IsAddedUp);
@@ -83,6 +85,8 @@ struct Catalog {
   [[nodiscard]] const Series* NextEditionOf(const Series& one) const;
   [[nodiscard]] bool InOnePeriod(const LoggedStep& one, const LoggedStep& other) const;
   [[nodiscard]] bool EndsPeriod(const LoggedStep& step) const;
+  // The arrays whose variables have other names.
+  [[nodiscard]] dataset::Renames Renamed() const;
   // Of all series, in their order.
   [[nodiscard]] std::vector<ArraySpec> Declared() const;
 

@@ -13,6 +13,7 @@
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
+#include "dataset/date_digits.h"
 
 namespace sluice::archive {
 namespace {
@@ -145,6 +146,16 @@ std::string AxisFor(const Declaration& step, const std::vector<Series>& met) {
   return is_free && !is_reduced_away ? axis : kStepAxis;
 }
 
+bool HasSomeHoles(const Manifest& manifest, std::size_t array) {
+  return manifest.HasHoles(array) && manifest.FilledBytes(array) > 0;
+}
+
+// A file has each of its variables, written or not. A grid mapping has only attributes.
+bool IsKeptUnwritten(const ArraySpec& array, const Declaration& step) {
+  return dataset::ToldAxisOf(step.attributes) ||
+         FindAttribute(array.attributes, "grid_mapping_name") != nullptr;
+}
+
 Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const Client& client,
                     Catalog& catalog, const dataset::ArrayNames& changed, bool joins_period) {
   const Manifest& manifest = step.manifest();
@@ -161,13 +172,17 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
     const ArraySpec& spec = arrays[array];
     const bool is_wanted =
         recipe.Takes(spec) || implied.contains(spec.name) || changed.contains(spec.name);
-    if (is_known[array] || !is_wanted || !step.Find(spec.name)) continue;
+    if (is_known[array] || !is_wanted) continue;
+    if (!step.Find(spec.name) && !IsKeptUnwritten(spec, manifest.declaration)) continue;
     const bool is_once =
-        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec) && !manifest.HasHoles(array));
+        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec, manifest.declaration) && !manifest.HasHoles(array));
     // Release 0.5.0 took no coordinates, and a time of only a period's later steps would misdate
     // it.
     if (joins_period && !catalog.names_axis && !is_once && !recipe.Takes(spec)) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
+    series.is_as_written = dataset::ToldAxisOf(manifest.declaration.attributes) &&
+                           !HasSomeHoles(manifest, array) &&
+                           (is_once || (!recipe.Reduces() && series.since == catalog.first_step));
     series.is_field = !coordinates.contains(spec.name) && spec.name != record_axis;
     const auto owner =
         series.is_field ? arrays.end() : std::ranges::find_if(arrays, [&](const ArraySpec& other) {
@@ -175,6 +190,11 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
         });
     series.statistics = StatisticsOf(recipe, series.is_field, owner != arrays.end());
     if (is_once || spec.dtype == DType::kText) series.statistics = {Statistic::kValue};
+    if (const auto digits = dataset::DateDigits::Of(spec);
+        !digits && series.statistics.front() == Statistic::kMean) {
+      return Fail(Code::kConflict, "array {} has no mean, since {}", Quoted(spec.name),
+                  digits.error().message);
+    }
     if (IsComplex(spec.dtype) && HasExtremes(series.statistics)) {
       return Fail(Code::kConflict, "array {} is complex, and so has no minimum or maximum",
                   Quoted(spec.name));
@@ -240,9 +260,15 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const LoggedStep* before, con
     if (catalog.NextEditionOf(series) != nullptr) continue;
     const std::optional<std::size_t> array = step.Find(series.declared.name);
     if (!array) {
-      if (!series.coordinate) addition.lacking.push_back(number);
+      if (!series.coordinate || series.declared.fixed) addition.lacking.push_back(number);
+      const auto unwritten =
+          std::ranges::find(declaration.arrays, series.declared.name, &ArraySpec::name);
+      const bool is_declared = unwritten != declaration.arrays.end();
+      if (is_declared) is_known[unwritten - declaration.arrays.begin()] = true;
+      if (!is_declared && !series.coordinate) series.is_as_written = false;
       continue;
     }
+    if (HasSomeHoles(step.manifest(), *array)) series.is_as_written = false;
     status = CheckAgainst(catalog, series, step, *array, client).map([&](bool has_changed) {
       is_known[*array] = !has_changed;
       if (has_changed) changed.insert(series.declared.name);
@@ -268,7 +294,11 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const LoggedStep* before, con
     });
   }
   const bool joins_period = before != nullptr && catalog.InOnePeriod(*before, addition.step);
+  const std::size_t known = catalog.series.size();
   if (status) status = AddNewArrays(step, is_known, client, catalog, changed, joins_period);
+  for (std::uint32_t number = known; number < catalog.series.size(); ++number) {
+    if (!step.Find(catalog.series[number].declared.name)) addition.lacking.push_back(number);
+  }
   if (status) return addition;
   if (status.error().code != Code::kConflict) return Fail(status.error());
   return Fail(Code::kConflict,

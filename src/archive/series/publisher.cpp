@@ -124,6 +124,7 @@ Publisher::Variable Publisher::MadeBounds() const {
 
 std::vector<Publisher::Variable> Publisher::Variables() const {
   const bool reduces = catalog_.recipe.Reduces();
+  const dataset::Renames renames = catalog_.Renamed();
   std::vector<Variable> all;
   all.emplace_back(kStepAxis, reduces ? "first step of the period" : "step", catalog_.axis,
                    log_.rows(), [this](std::uint64_t row) { return log_.InRow(row).front().step; });
@@ -151,11 +152,15 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
       if (const Series* const next = catalog_.NextEditionOf(series))
         stored.attributes.push_back(
             Attribute::Of(dataset::kReplacedAttribute, next->variables.front()));
+      std::vector<Attribute> as_declared = stored.attributes;
+      dataset::RenameReferences(renames, stored.attributes);
       Variable& variable = all.emplace_back(stored, chunks, !series.coordinate);
+      variable.shown.stored.attributes = std::move(as_declared);
       variable.shown.stored.units = series.declared.units;
       variable.shown.array = series.declared;
       variable.shown.since = series.since;
       variable.shown.series = number;
+      variable.shown.is_as_written = series.is_as_written;
       if (!hides_mark || series.coordinate) continue;
       variable.prepare = [this, number, statistic] { return WriteEmptyChunks(number, statistic); };
     }
@@ -246,7 +251,9 @@ Status Publisher::DescribeExactly(const std::vector<Variable>& variables) {
 }
 
 Status Publisher::Consolidate(const std::vector<Variable>& variables) const {
-  ZarrNode group = DescribeGroup(catalog_.attributes);
+  std::vector<Attribute> own = catalog_.attributes;
+  dataset::RenameReferences(catalog_.Renamed(), own);
+  ZarrNode group = DescribeGroup(own);
   if (catalog_.axis != kStepAxis) {
     // xarray then keeps the steps' numbers with each variable.
     const Json named = group.attributes.value("coordinates", Json());
@@ -281,8 +288,9 @@ Status Publisher::ShowGrowth() {
   }
   const std::vector<Variable> variables = Variables();
   const auto write = [&](std::size_t each, ByteSpan) { return Write(variables[each]); };
-  return DescribeExactly(variables)
-      .and_then([&] { return crew_.RunOffline(variables.size(), write); })
+  // A variable is described once its files are there, and a row is shown last of all.
+  return crew_.RunOffline(variables.size(), write)
+      .and_then([&] { return DescribeExactly(variables); })
       .and_then([&] { return Consolidate(variables); })
       .map([&] {
         has_grown_ = has_grown_ || (!described_.empty() && rows_ != log_.rows());

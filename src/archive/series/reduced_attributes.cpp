@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "archive/time/cell_methods.h"
+#include "dataset/cell_methods.h"
 #include "archive/zarr.h"
 #include "dataset/roles.h"
 
@@ -25,7 +25,7 @@ bool DescribesElements(const Attribute& attribute) {
 void AddCellMethod(std::vector<Attribute>& attributes, const std::string& axis,
                    Statistic statistic) {
   const std::string methods =
-      WithCellMethod(TextAttribute({.attributes = attributes}, "cell_methods"), axis,
+      dataset::WithCellMethod(TextAttribute({.attributes = attributes}, "cell_methods"), axis,
                      fmt::format("{}{}", NameOf(statistic), IsAddedUp(statistic) ? "" : "imum"));
   std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
   attributes.push_back(Attribute::Of("cell_methods", methods));

@@ -147,6 +147,10 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
   Status status;
   Additions additions;
   bool has_new_times = false;
+  const auto count_as_written = [&] {
+    return std::ranges::count(catalog_.series, true, &Series::is_as_written);
+  };
+  const std::ptrdiff_t as_written = count_as_written();
   for (auto step = steps.begin(); status && step != steps.end(); ++step) {
     const LoggedStep* before = is_first ? nullptr : &log_.steps().back();
     if (!additions.empty()) before = &additions.back().step;
@@ -172,7 +176,7 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
         "what is missing holds a number from its attribute {}, which you must mask yourself",
         Quoted(catalog_.series[each].declared.name), kHiddenMarkAttribute));
   }
-  if (*marked || has_new_times || is_first || catalog_.series.size() > known) {
+  if (*marked || has_new_times || is_first || catalog_.series.size() > known || count_as_written() != as_written) {
     status = catalog_.Write(folder_).and_then(
         [&] { return MakeFolders(std::span(catalog_.series).subspan(known), arrival); });
   }

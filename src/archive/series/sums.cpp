@@ -120,6 +120,7 @@ Sums::Sums(const Series& series, const Recipe& recipe)
   const long double scale = FirstNumberOf(series.declared, "scale_factor", 1);
   if (scale != 0)
     offset_ = static_cast<double>(FirstNumberOf(series.declared, "add_offset", 0) / scale);
+  if (!spans_) digits_ = dataset::DateDigits::Of(series.declared).value_or(std::nullopt);
   const Storage storage = series.storage();
   part_type_ = PartType(storage.dtype(), series.declared);
   is_bool_ = series.declared.dtype == DType::kBool;
@@ -180,6 +181,8 @@ void Sums::AddWhole(std::span<const T> values, double weight) {
     Bytes& total = totals_[each];
     if (statistics_[each] == Statistic::kMean && (spans_ || has_old_spans_) && steps_ > 0) {
       (spans_ ? WidenSpans : DropMoved)(AsDoubles(values, missing_, parts_), As<double>(total));
+    } else if (statistics_[each] == Statistic::kMean && digits_) {
+      AddUp<double>(Counted(AsDoubles(values, missing_, parts_)), {}, 1, weight, As<double>(total));
     } else if (IsAddedUp(statistics_[each])) {
       AddUp(values, missing_, parts_, statistics_[each] == Statistic::kMean ? weight : 1,
             As<double>(total));
@@ -210,7 +213,10 @@ void Sums::AddPresent(std::span<const T> values, double weight) {
     const std::span sums = As<double>(totals_[each]);
     const std::span best = As<T>(totals_[each]);
     const bool keeps_least = statistics_[each] == least_;
-    if (statistics_[each] == Statistic::kMean) {
+    if (statistics_[each] == Statistic::kMean && digits_) {
+      const std::vector<double> counted = Counted(plain);
+      for_each_present([&](std::size_t at) { sums[at] += weight * counted[at]; });
+    } else if (statistics_[each] == Statistic::kMean) {
       for_each_present([&](std::size_t at) { sums[at] += weight * plain[at]; });
     } else if (statistics_[each] == Statistic::kSum) {
       for_each_present([&](std::size_t at) {
@@ -226,6 +232,21 @@ void Sums::AddPresent(std::span<const T> values, double weight) {
   for_each_present([&](std::size_t at) { weights_[at] += weight; });
 }
 
+std::vector<double> Sums::Counted(std::vector<double> values) const {
+  for (double& value : values) value = digits_.value().Count(value);
+  return values;
+}
+
+// Release 0.6.0 added the digits up. Their mean is that of the dates within one month.
+void Sums::CountOldDigits() {
+  if (statistics_.front() != Statistic::kMean) return;
+  const std::span sums = As<double>(totals_.front());
+  for (std::size_t at = 0; at < sums.size(); ++at) {
+    const double weight = weights_[skips_ ? at : 0];
+    if (weight > 0) sums[at] = weight * digits_.value().Count(sums[at] / weight);
+  }
+}
+
 ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
   if (steps_ == 0) return {};
   if (!IsAddedUp(statistics_[statistic])) return totals_[statistic];
@@ -233,8 +254,9 @@ ByteView Sums::Row(std::size_t statistic, ByteSpan scratch) const {
   const auto divided = [&]<class T>(T) -> ByteView {
     const std::span sums = As<const double>(totals_[statistic]);
     const std::span row = As<T>(scratch).first(sums.size());
-    const auto result = [=](double sum, double weight) {
-      return static_cast<T>(weight == 0 ? kNoSum : sum / (divides ? weight : 1));
+    const auto result = [&](double sum, double weight) {
+      const double value = weight == 0 ? kNoSum : sum / (divides ? weight : 1);
+      return static_cast<T>(digits_ && divides ? digits_->Spell(value) : value);
     };
     if (skips_) {
       std::ranges::transform(sums, weights_, row.begin(), result);
@@ -260,25 +282,29 @@ Sums::Saved Sums::Save() const {
   for (std::size_t each = 0; steps_ > 0 && each < totals_.size(); ++each)
     add_frame(totals_[each], TypeOfTotal(each));
   if (steps_ > 0 && (weighs_ || skips_)) add_frame(as_bytes(std::span(weights_)), DType::kFloat64);
-  if (once_spanned_ && !has_old_spans_) saved.frames.emplace_back();
+  if ((once_spanned_ && !has_old_spans_) || digits_) saved.frames.emplace_back();
   return saved;
 }
 
 // The weights follow the totals, unless the number of steps tells them. Where release 0.5.0 kept
-// spans, one more frame, which is empty, says that these are sums.
+// spans, one more frame, which is empty, says that these are sums. For digits, it says that they
+// are sums of dates.
 bool Sums::Restore(const Saved& saved) {
   steps_ = saved.steps;
   if (steps_ == 0) return true;
   std::span frames(saved.frames);
   has_old_spans_ = once_spanned_ && frames.size() <= totals_.size();
-  if (once_spanned_ && !has_old_spans_) frames = frames.first(frames.size() - 1);
+  const bool is_marked = !frames.empty() && frames.back().empty();
+  if (is_marked) frames = frames.first(frames.size() - 1);
   weights_[0] = static_cast<double>(steps_);
   if (weighs_ || skips_) {
     if (frames.empty() || !Decompress(frames.back(), as_writable_bytes(std::span(weights_))))
       return false;
     frames = frames.first(frames.size() - 1);
   }
-  return std::ranges::equal(frames, totals_, Decompress);
+  if (!std::ranges::equal(frames, totals_, Decompress)) return false;
+  if (digits_ && !is_marked) CountOldDigits();
+  return true;
 }
 
 }  // namespace sluice::archive

@@ -5,6 +5,8 @@
 #pragma once
 
 #include "archive/series/catalog.h"
+#include "dataset/date_digits.h"
+#include <optional>
 
 namespace sluice::archive {
 
@@ -37,8 +39,11 @@ class Sums {
   void AddWhole(std::span<const T> values, double weight);
   template <class T>
   void AddPresent(std::span<const T> values, double weight);
+  [[nodiscard]] std::vector<double> Counted(std::vector<double> values) const;
+  void CountOldDigits();
   [[nodiscard]] DType TypeOfTotal(std::size_t statistic) const;
 
+  std::optional<dataset::DateDigits> digits_;  // Its mean is then that of the dates.
   bool is_bool_ = false;
   bool spans_;
   bool once_spanned_;

@@ -29,12 +29,6 @@ bool HoldsNumbers(const ArraySpec& array, std::uint64_t count) {
 
 }  // namespace
 
-long double FirstNumberOf(const ArraySpec& array, std::string_view name, long double otherwise) {
-  const Attribute* const found = FindAttribute(array.attributes, name);
-  if (found == nullptr || found->numbers.empty()) return otherwise;
-  return packing::RealOf(found->dtype, ByteView(found->numbers).first(SizeOf(found->dtype)));
-}
-
 std::string TimeUnitsOf(const ArraySpec& array, Arrays all) {
   const std::string own = TextAttribute(array, "units");
   const std::string owners = TextAttribute(OwnerOf(array, all), "units");

@@ -6,14 +6,12 @@
 
 namespace sluice::archive {
 
+using dataset::FirstNumberOf;
 using dataset::Moment;
 using dataset::TextAttribute;
 using dataset::TimeScale;
 
 using Arrays = std::span<const ArraySpec>;
-
-[[nodiscard]] long double FirstNumberOf(const ArraySpec& array, std::string_view name,
-                                        long double otherwise);
 
 // Those of bounds are their owner's, unless they have their own.
 [[nodiscard]] std::string TimeUnitsOf(const ArraySpec& array, Arrays all);

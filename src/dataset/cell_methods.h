@@ -3,11 +3,11 @@
 
 #include <string>
 
-namespace sluice::archive {
+namespace sluice::dataset {
 
 // After `method`, such as "mean", has been applied along the axis. With none, after the axis has
 // gone.
 [[nodiscard]] std::string WithCellMethod(const std::string& methods, const std::string& axis,
                                          std::string_view method);
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

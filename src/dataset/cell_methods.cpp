@@ -1,4 +1,4 @@
-#include "archive/time/cell_methods.h"
+#include "dataset/cell_methods.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 #include <sstream>
 #include <vector>
 
-namespace sluice::archive {
+namespace sluice::dataset {
 namespace {
 
 // As in "area: time: mean where sea (interval: 1 hour)".
@@ -55,4 +55,4 @@ std::string WithCellMethod(const std::string& methods, const std::string& axis,
   return fmt::to_string(fmt::join(words, " "));
 }
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset
