@@ -262,6 +262,9 @@ Result<std::shared_ptr<Dataset::Parts>> OpenOnce(const Sources& sources,
                             : Status();
   return joined.and_then([&] { return OutlineOf(sources, timeout, archive->get(), live, listing->steps); })
       .and_then([&](Outline outline) -> Result<std::shared_ptr<Dataset::Parts>> {
+        const std::vector<Step> shown = Each(outline.rows, [](const Row& row) { return row.step; });
+        if (Status whole = CheckNoneLost(sources, listing->image, shown); !whole)
+          return Fail(whole.error());
         if (outline.rows.empty()) {
           return Fail(
               Code::kNotYet, "{} has no complete step{}",

@@ -21,4 +21,8 @@ struct Listing {
 [[nodiscard]] Status Join(const Sources& sources, const ArchivedRows& archive, const Client& client,
                           Timeout timeout, Listing& listing);
 
+// Fails if a step that the dataset should have was lost. It has those that are `shown`.
+[[nodiscard]] Status CheckNoneLost(const Sources& sources, const wire::StreamImage& image,
+                                   std::span<const Step> shown);
+
 }  // namespace sluice::dataset

@@ -5,6 +5,7 @@
 #include <map>
 
 #include <boost/algorithm/string.hpp>
+#include <regex>
 
 #include "geometry/box.h"
 #include "packing/decoding_attributes.h"
@@ -32,8 +33,15 @@ std::vector<std::string> NamedBy(const ArraySpec& array) {
   return names;
 }
 
+bool CountsTime(const ArraySpec& array) {
+  static const std::regex kUnit("(s|sec|second|min|minute|h|hr|hour|d|day|month|yr|year)s?",
+                                std::regex::icase);
+  const std::string units = TextAttribute(array, "units");
+  return std::regex_match(units.substr(0, std::min<std::size_t>(units.find(' '), 9)), kUnit);
+}
+
 // The higher, the likelier it is the step's own time. 0 if it cannot be. Dates count for more than
-// any name, since a record's coordinate may only number the records of its file.
+// a name, since a record's coordinate may only number the records of its file.
 int RankAsTime(const ArraySpec& array, std::string_view axis) {
   if (array.dtype == DType::kText || IsComplex(array.dtype)) return 0;
   const std::string standard_name = TextAttribute(array, "standard_name");
@@ -44,7 +52,9 @@ int RankAsTime(const ArraySpec& array, std::string_view axis) {
   constexpr int kDated = signs.size() + 1;
   // Another standard name is that of a forecast's start, or the like.
   if (!standard_name.empty() && standard_name != "time") return is_axis ? named : 0;
-  return HasDates(array) ? kDated + named : named;
+  if (HasDates(array)) return 2 * (kDated + named);
+  // A date that nothing calls the time may only be when the run began.
+  return array.name == axis && CountsTime(array) ? 2 * kDated + 1 : named;
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ struct ReadStream {
   core::Landmark seen{};
   std::optional<std::uint8_t> dormant_page{};  // With no stream: asks for that page alone.
   std::optional<Step> consumed_from{};         // Asks for `first_consumed`.
+  bool with_losses = false;
+  std::optional<core::Attempt> rewinds_since{};  // Asks for `first_discarded`.
 };
 
 struct StepImage {
@@ -47,6 +49,13 @@ struct ClaimImage {
 };
 
 // One stream at one entry of the log.
+// Numbers that nothing has replaced since a loss.
+struct LostSteps {
+  Step first = 0;
+  Step last = 0;
+  bool is_sure = false;  // Otherwise the last was lost if it was put, and so may others have been.
+};
+
 struct StreamImage {
   core::Epoch epoch = 0;
   core::Landmark landmark;
@@ -86,6 +95,8 @@ struct StreamImage {
   std::optional<Step> first_consumed{};  // From there on, that was freed by its readers.
   Bytes lasting_note{};                  // See core::Mark. If `only` was given.
   bool has_reader_in_mpi_job = false;    // See core::Resume.
+  std::vector<LostSteps> losses{};
+  std::optional<Step> first_discarded{};
 };
 
 }  // namespace sluice::wire

@@ -59,7 +59,7 @@ class Coordinates:
         declaration = declared()
         names = [array.name for array in declaration.arrays if array.name in lacking]
         is_alone = declaration.participants == 1
-        return [(name, _numbers(name, offered[name]), None) for name in names if is_alone]
+        return [(name, _plain(name, offered[name]), None) for name in names if is_alone]
 
 
 def coordinates_of(pieces: Any) -> dict[str, Any]:
@@ -71,8 +71,12 @@ def _names(pieces: Sequence[_native.Piece]) -> set[str]:
     return {str(piece[0]) for piece in pieces if isinstance(piece, tuple) and piece}
 
 
-def _numbers(name: str, values: Any) -> Any:
-    if values.dtype.kind not in "biufc":
+def _plain(name: str, values: Any) -> Any:
+    """Dates have been decoded, so they need another hint than the put would give."""
+    is_text = values.dtype == object and all(
+        isinstance(each, str | bytes) for each in values.values.flat
+    )
+    if values.dtype.kind in "OMm" and not is_text:
         raise InvalidArgumentError(
             f"the coordinate '{name}' is declared, but holds {values.dtype} and no "
             "numbers: read it with decode_times=False, or put a dict of the arrays"

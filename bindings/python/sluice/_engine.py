@@ -93,7 +93,7 @@ class Engine(BackendEntrypoint):
         )
         shown = xarray.Dataset(variables, attrs=attrs)
         shown = shown.set_coords([name for name in variables if name in {*coordinates, "step"}])
-        unmake_missing_dates(shown, {n: each for n, each in raw.items() if each.dtype.kind != "S"})
+        unmake_missing_dates(shown, raw)
         lazy = {
             name: _OfOneOpen(each.dims, each._data, each.attrs, each.encoding)
             for name, each in shown.variables.items()

@@ -81,11 +81,11 @@ def to_dataset(
     bounds = {
         name: each.attrs.pop("bounds") for name, each in variables.items() if "bounds" in each.attrs
     }
-    dataset: xarray.Dataset = xarray.decode_cf(
-        xarray.Dataset(variables, attrs=step_attrs),
-        decode_times=decode_times,
-        decode_timedelta=False,
+    # As in `open_dataset`: a coordinate of texts has one axis only once its letters are joined.
+    decoded, attrs, coordinates = xarray.conventions.decode_cf_variables(
+        variables, dict(step_attrs), decode_times=decode_times, decode_timedelta=False
     )
+    dataset = xarray.Dataset(decoded, attrs=attrs).set_coords(coordinates & decoded.keys())
     unmake_missing_dates(dataset, variables)
     for name, named in bounds.items():
         dataset.variables[name].attrs["bounds"] = named
@@ -104,7 +104,7 @@ def unmake_missing_dates(dataset: xarray.Dataset, raw: Mapping[str, xarray.Varia
     """In the calendars that need cftime, xarray takes a missing time for the epoch."""
     for name, each in raw.items():
         dates = dataset.variables[name]
-        if dates.dtype != object or each.dtype == object:
+        if dates.dtype != object or each.dtype.kind in "OS":
             continue
         alone = xarray.Dataset({"times": each})
         numbers = xarray.decode_cf(alone, decode_times=False, decode_timedelta=False)["times"]

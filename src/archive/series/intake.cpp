@@ -258,7 +258,10 @@ Result<StepLog::Addition> TakeIn(SourceStep& step, const LoggedStep* before, con
   for (std::uint32_t number = 0; status && number < catalog.series.size(); ++number) {
     Series& series = catalog.series[number];
     if (catalog.NextEditionOf(series) != nullptr) continue;
-    const std::optional<std::size_t> array = step.Find(series.declared.name);
+    const bool is_left_out = series.coordinate && !catalog.recipe.takes_coordinates &&
+                             !catalog.recipe.Takes(series.declared);
+    const std::optional<std::size_t> array =
+        is_left_out ? std::nullopt : step.Find(series.declared.name);
     if (!array) {
       if (!series.coordinate || series.declared.fixed) addition.lacking.push_back(number);
       const auto unwritten =

@@ -133,7 +133,10 @@ class Court {
     const std::size_t unseen = epochs.attempt - seen;
     // The oldest that the record has also stands for earlier ones, of whatever kinds.
     if (unseen >= epochs.rewinds.size() && epochs.attempt > epochs.rewinds.size()) {
-      return Rewind(core::FirstToDiscard(view_.record, seen, {hearing_.group, 0}), true);
+      // That goes by the stream's end, and a portable record lacks the live steps.
+      core::Stream whole = view_.record;
+      if (view_.image.end > 0) whole.history.freed.Add(view_.image.end - 1);
+      return Rewind(core::FirstToDiscard(whole, seen, {hearing_.group, 0}), true);
     }
     Status status;
     for (const core::PastRewind& rewind : std::span(epochs.rewinds).last(unseen)) {

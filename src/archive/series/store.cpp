@@ -32,6 +32,8 @@ Status SeriesStore::Load(const Recipe& recipe) {
   Result<Catalog> found = Catalog::Read(folder_);
   if (!found && found.error().code != Code::kUnavailable) return Fail(found.error());
   if (Status loaded = found ? log_.Load() : Status(); !loaded) return loaded;
+  // Release 0.5.0 took no coordinates, and had no option for them. So either will do.
+  if (found && !found->names_axis) found->recipe.takes_coordinates = recipe.takes_coordinates;
   is_new_ = !found || found->recipe != recipe;
   if (is_new_ && !log_.steps().empty()) {
     return Fail(Code::kConflict, "{} is the archive of {}: give just that, or another folder",
@@ -201,12 +203,18 @@ Status SeriesStore::MakeFolders(std::span<const Series> added, const Arrival& ar
   return status.and_then([&] { return SyncFolder(folder_); });
 }
 
-// If its sums are gone, the short period stays as it is, and the rest of it makes another.
+// A period has one row. If its sums are gone, that row is set aside, and the next will be masked.
 Status SeriesStore::ReopenPeriod(const LoggedStep& next) {
   if (log_.steps().empty() || log_.IsSumming()) return {};
-  const LoggedStep& last = log_.steps().back();
-  if (!catalog_.InOnePeriod(last, next) || !HasSums(folder_, last)) return {};
-  return log_.Shorten(log_.steps().size(), last.row).and_then([&] {
+  const LoggedStep last = log_.steps().back();
+  if (!catalog_.InOnePeriod(last, next)) return {};
+  if (!HasSums(folder_, last)) {
+    const auto aside = SetRowsAside(folder_, catalog_, log_, last.row, last.row + 1, context_.crew);
+    if (!aside) return Fail(aside.error());
+    context_.options.tell(fmt::format("The period of step {} goes on: its short row is now in {}",
+                                      last.step, Quoted(aside->native())));
+  }
+  return ShortenToSums(log_.steps().size(), last.row).and_then([&] {
     return publisher_.ShowAfresh();
   });
 }
@@ -317,9 +325,8 @@ Status SeriesStore::TakeBack(Step first) {
 }
 
 // A period that loses steps goes back to the last of its sums that are left.
-Status SeriesStore::KeepOnly(std::size_t steps) {
+Status SeriesStore::ShortenToSums(std::size_t steps, std::uint64_t rows) {
   const std::vector<LoggedStep>& all = log_.steps();
-  const std::uint64_t rows = steps < all.size() ? all[steps].row : log_.rows();
   std::size_t summed = steps;
   while (summed > 0 && all[summed - 1].row == rows && !HasSums(folder_, all[summed - 1])) --summed;
   if (summed < steps) {
@@ -328,7 +335,13 @@ Status SeriesStore::KeepOnly(std::size_t steps) {
                     "were not kept: see --restart-points",
                     all[summed].step, all[steps - 1].step));
   }
-  if (Status shortened = log_.Shorten(summed, rows, steps - summed); !shortened) return shortened;
+  return log_.Shorten(summed, rows, steps - summed);
+}
+
+Status SeriesStore::KeepOnly(std::size_t steps) {
+  const std::vector<LoggedStep>& all = log_.steps();
+  const std::uint64_t rows = steps < all.size() ? all[steps].row : log_.rows();
+  if (Status shortened = ShortenToSums(steps, rows); !shortened) return shortened;
   const auto first_dropped = std::ranges::find_if(catalog_.series, [&](const Series& series) {
     return all.empty() || series.since > all.back().step;
   });

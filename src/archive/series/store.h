@@ -68,6 +68,7 @@ class SeriesStore {
   [[nodiscard]] Status ShowMasks();
   // Sets that step and all later ones aside.
   [[nodiscard]] Status TakeBack(Step first);
+  [[nodiscard]] Status ShortenToSums(std::size_t steps, std::uint64_t rows);
   [[nodiscard]] Status KeepOnly(std::size_t steps);
   [[nodiscard]] Status DropArrays(std::span<const Series> dropped);
   [[nodiscard]] Status DeleteVoidChunks() const;

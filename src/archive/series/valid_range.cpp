@@ -68,7 +68,10 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
     range.readings.emplace_back(std::min(least, AsRounded(array, least)),
                                 std::max(most, AsRounded(array, most)));
   };
-  admit(given[0], given[1]);
+  // A bound that the type as read cannot hold has only the other sign's meaning.
+  const auto is_as_read = [&](long double bound) { return WithSignAsRead(array, bound) == bound; };
+  const bool is_lone = std::isinf(given[0]) || std::isinf(given[1]);
+  if (!is_lone || std::ranges::all_of(given, is_as_read)) admit(given[0], given[1]);
   admit(WithSignAsRead(array, given[0]), WithSignAsRead(array, given[1]));
   // CF wants stored numbers, in the array's type. Many programs give the decoded ones.
   const long double scale = OnlyNumberOr(array, "scale_factor", 1);

@@ -56,7 +56,8 @@ std::optional<long double> NumberIn(const ArraySpec& array, ByteView element) {
 }
 
 std::optional<Clock> Clock::Among(Arrays all, std::string_view axis) {
-  const ArraySpec* const time = dataset::TimeAmong(all, axis);
+  const ArraySpec* time = dataset::TimeAmong(all, axis);
+  if (time != nullptr && !dataset::HasDates(*time)) time = dataset::TimeAmong(all, "");
   if (time == nullptr || !dataset::HasDates(*time)) return std::nullopt;
   const auto bounds = std::ranges::find(all, TextAttribute(*time, "bounds"), &ArraySpec::name);
   return Clock{time, bounds != all.end() && HoldsNumbers(*bounds, 2) ? &*bounds : nullptr};

@@ -34,7 +34,7 @@ struct Clock {
   const ArraySpec* time = nullptr;    // One number, since some date.
   const ArraySpec* bounds = nullptr;  // Two, if there are any.
 
-  // As dataset::TimeAmong, but none unless that has dates.
+  // As dataset::TimeAmong, of those that have dates.
   [[nodiscard]] static std::optional<Clock> Among(Arrays all, std::string_view axis);
 
   // The array that an interval is read from.

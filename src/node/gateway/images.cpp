@@ -12,6 +12,8 @@
 #include "core/streams/history.h"
 #include "core/streams/origin.h"
 #include "core/streams/portable.h"
+#include "core/steps/verdicts.h"
+#include "core/streams/news.h"
 
 namespace sluice::node {
 namespace {
@@ -42,6 +44,27 @@ std::optional<Step> FirstConsumed(const core::EndedSteps& history, Step from) {
   return step;
 }
 
+std::vector<wire::LostSteps> LossesOf(const core::Stream& stream) {
+  std::vector<wire::LostSteps> losses;
+  for (const core::StepSet* gaps : {&stream.gaps.passed, &stream.gaps.ahead}) {
+    for (auto step = gaps->FirstFrom(0); step; step = gaps->FirstFrom(losses.back().last + 1))
+      losses.push_back({*step, gaps->FirstAbsentFrom(*step) - 1, true});
+  }
+  if (!stream.loss || stream.loss->is_of_gaps) return losses;
+  const core::Loss& loss = *stream.loss;
+  for (auto step = loss.dropped.FirstFrom(loss.first); step;
+       step = loss.dropped.FirstFrom(*step + 1)) {
+    if (!core::WasLost(stream, *step)) continue;
+    if (losses.empty() || losses.back().last + 1 != *step) losses.push_back({*step, *step, true});
+    losses.back().last = *step;
+  }
+  const Step end = std::min(loss.resumed_at.value_or(kMaxStep + 1), kMaxStep + 1);
+  const bool may_be_more = !loss.was_closed || loss.lacks_list;
+  if (may_be_more && loss.first < end && core::WasLost(stream, end - 1))
+    losses.push_back({loss.first, end - 1, false});
+  return losses;
+}
+
 wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
                           const wire::ReadStream& request) {
   wire::StreamImage image{stream.epoch(), core::LandmarkOf(state),
@@ -53,6 +76,9 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
   image.end = stream.End();
   if (request.consumed_from)
     image.first_consumed = FirstConsumed(stream.history, *request.consumed_from);
+  if (request.with_losses) image.losses = LossesOf(stream);
+  if (request.rewinds_since && *request.rewinds_since < stream.epochs.attempt)
+    image.first_discarded = core::FirstDiscardedSince(stream, *request.rewinds_since);
   image.mark = stream.mark;
   image.has_reader_in_mpi_job = stream.readers.in_mpi_job;
   image.parting_note = stream.parting_note;

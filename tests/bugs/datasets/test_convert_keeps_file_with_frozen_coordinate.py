@@ -1,18 +1,9 @@
-"""`sluice convert` keeps early files whose moving coordinate has no time axis, beside later ones
-that have it, and NCO then gives the first position for the whole run.
-
-Cause: Planner::OnlyRowOf in src/convert/layout.cpp decides from the archive's first and last rows
-at that moment, but the stamp by which Outputs::Refresh in outputs.cpp judges a file to be up to
-date does not depend on that decision.
-
-Rule: a file is up to date only if converting it afresh would give the same definitions. Best of
-all, keep the record axis of whatever the model wrote with one.
-"""
+"""A coordinate with records keeps them in every converted file, whenever that was written."""
 
 import sys
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.netcdf_files import convert, raw
 
 MODEL = """
@@ -31,7 +22,6 @@ with netCDF4.Dataset("his.nc", "a" if month else "w") as file:
 """
 
 
-@open_bug("convert_keeps_file_with_frozen_coordinate")
 def test_convert_keeps_file_with_frozen_coordinate(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, "--flash", 0)
     for month in range(3):

@@ -1,22 +1,8 @@
-"""`sluice convert` keeps the time axis of a field (docs/archive.md, "As netCDF files").
-
-A model on an unstructured grid writes one file a month, each with one record, as CAM-SE and EAM do.
-Its levels name `PS(time, ncol)` in their `formula_terms`.
-
-Right: `ncrcat` of the two converted files has the pressures 100000 and 101000, as with the real
-files. But each converted file has `PS(ncol)`, so `ncrcat` and `ncra` silently give the first
-month's pressure to every month, and all pressure levels that are worked out from it are wrong. The
-same befalls any archive of one row, such as a job's only mean, and other fields that an attribute
-names, such as a `volcello(time, z, y, x)` in `cell_measures`.
-
-Cause: in src/convert/layout.cpp, `Planner::OnlyRowOf` finds an array "the same in all rows" when
-there is only one. `Planner::IsTerm` spares a formula's term only if it has two axes or more, and
-`Planner::MayBeGrid` spares no cell measure.
-"""
+"""A field that a formula names keeps its time axis, even in an archive of one row."""
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.netcdf_files import convert, raw
 
 MONTH = """netcdf his {{
@@ -32,7 +18,6 @@ data:
 }}"""
 
 
-@open_bug("convert_makes_surface_pressure_constant")
 def test_convert_makes_surface_pressure_constant(lab: Lab, trigger: bool) -> None:
     lab.up()
     terms = 'lev:formula_terms = "a: hyam b: hybm p0: P0 ps: PS";' if trigger else ""

@@ -1,18 +1,10 @@
-"""A converted file calls the model's axis `z` by another name, so scripts that work on the model's
-own file fail on it.
-
-Cause: ForAxis in src/archive/series/catalog.cpp renames an axis whose name a variable has, as old
-releases of xarray need. Planner::ColumnOf in src/convert/layout.cpp then writes the axes as the
-store shows them, not as the model declared them.
-
-Rule: what is renamed for one reader's sake gets its own name back in a format that can hold it.
-"""
+"""A converted file has the model's own axes, even one that a variable is named like."""
 
 import sys
 
 import netCDF4
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.netcdf_files import convert
 
 MODEL = """
@@ -36,7 +28,6 @@ def axes_of_mean(path: str) -> tuple[str, ...]:
         return tuple(file["temp"].dimensions)
 
 
-@open_bug("converted_file_renames_vertical_axis")
 def test_converted_file_renames_vertical_axis(lab: Lab, trigger: bool) -> None:
     depth = "z" if trigger else "depth"
     run(sys.executable, "-c", MODEL, "own.nc", depth).must()

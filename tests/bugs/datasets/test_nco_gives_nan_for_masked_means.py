@@ -1,21 +1,8 @@
-"""NCO reads an archive and its converted file (docs/netcdf-tools.md), and what is missing in the
-model's field is missing in its mean (docs/archive.md).
-
-A sea temperature has land, with the `_FillValue` 1e20. The archive keeps its monthly mean.
-
-Right: `ncwa` gives the sea's mean, 3, as it does after `cdo monmean` or `ncra`, which keep the
-model's mark. It exits with 0 and gives NaN, for the folder and for the converted file, and also for
-the least, the greatest and the total. NCO finds missing values by comparing, so it cannot find a
-NaN.
-
-Cause: `FitAttributes` in src/archive/series/reduced_attributes.cpp drops a mean's `_FillValue` and
-`missing_value`, so `NetcdfForm::NetcdfForm` in src/dataset/netcdf_form.cpp shows the store's NaN as
-the `_FillValue`. Minima and maxima keep the model's mark.
-"""
+"""NCO leaves out what is missing in a mean, though it cannot find a NaN."""
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.netcdf_files import convert, raw
 
 FILE = """netcdf his {
@@ -28,7 +15,6 @@ data:
 }"""
 
 
-@open_bug("nco_gives_nan_for_masked_means")
 def test_nco_gives_nan_for_masked_means(lab: Lab, trigger: bool) -> None:
     lab.up()
     Path("model.cdl").write_text(FILE)

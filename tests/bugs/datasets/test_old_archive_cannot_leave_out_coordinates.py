@@ -1,24 +1,11 @@
-"""An archive that 0.5.0 began with --arrays cannot go on if an axis's values move.
+"""An archive that 0.5.0 began with --arrays goes on, with or without the coordinates.
 
-A model's layers move, so the array `z` of the axis `z` changes at every step. 0.5.0 stops at such
-an array, so its user gives `--arrays temp --mean 4`. The nodes are upgraded in mid-period.
-
-Right: the same command, or the same with --no-coordinates, goes on and completes the period. Got:
-the same command exits with 1, "array 'z' is the coordinate of its axis, and has changed its
-values". With --no-coordinates it exits with 1 too, "'out' is the archive of stream 's' --arrays
-temp --mean 4: give just that, or another folder". No command can go on in the folder, the steps
-wait and stall the model, and the released steps of the open period cannot be joined with the rest.
-
-Cause: RecipeFrom in src/archive/series/catalog.cpp reads a recipe that lacks `takes_coordinates` as
-true, though 0.5.0 took none, and SeriesStore::Load in store.cpp refuses any other recipe.
-
-Rule: a setting that an earlier release did not record has the value that describes what that
-release did, or else is open, and the first run of this release may choose it.
+The model's layers move, so the array `z` of the axis `z` must be left out.
 """
 
 import numpy as np
 
-from lab import Cluster, Lab, expect, open_bug, program_of, wait_until
+from lab import Cluster, Lab, expect, program_of, wait_until
 from lab.archives import opened
 
 OPTIONS = ["archive", "s", "--to", "out", "--arrays", "temp", "--mean", 4]
@@ -36,7 +23,6 @@ def put(cluster: Cluster, steps: range, moves: bool) -> None:
     writer.detach()
 
 
-@open_bug("old_archive_cannot_leave_out_coordinates")
 def test_old_archive_cannot_leave_out_coordinates(lab: Lab, trigger: bool) -> None:
     cluster = lab.up(program=program_of("0.5.0"))
     cluster.call(lambda old: put(old, range(6), trigger))

@@ -1,20 +1,8 @@
-"""Arrays "that are named after their only axis are stored once", and `sluice convert` writes "the
-grid that CDO expects" (docs/archive.md).
-
-A file with no unlimited dimension has a wind on one pressure level, `plev = 1`.
-
-Right: CDO finds the wind at 85000 Pa in the converted file, as in the real one. It finds it on
-level 1, and takes the pressure for a second field: the file has `plev(time, plev_)` and `ua(time,
-plev_, lat, lon)`. So `cdo sellevel,85000` and xarray's `sel(plev=85000)` fail.
-
-Cause: `Layout::Of` in bindings/netcdf/layer/layout.cpp makes no array fixed in a file that is one
-step, and `IsCoordinateOfItsAxis` in src/dataset/roles.cpp takes every axis of one place for a time.
-`Names::ForAxis` in src/archive/series/catalog.cpp then renames the axis.
-"""
+"""A file with no unlimited dimension keeps a level that is its axis's only one."""
 
 from pathlib import Path
 
-from lab import SLUICE, Lab, expect, open_bug, run
+from lab import SLUICE, Lab, expect, run
 from lab.netcdf_files import cdo, convert
 
 FILE = """netcdf his {{
@@ -30,7 +18,6 @@ data:
 }}"""
 
 
-@open_bug("one_step_file_loses_its_only_level")
 def test_one_step_file_loses_its_only_level(lab: Lab, trigger: bool) -> None:
     lab.up()
     Path("model.cdl").write_text(FILE.format(length=1 if trigger else "UNLIMITED"))

@@ -6,7 +6,7 @@ import numpy as np
 import xarray
 
 import sluice
-from lab import KIB, SLUICE, Lab, expect, open_bug, wait_until
+from lab import KIB, SLUICE, Lab, expect, wait_until
 
 ROWS = 3000
 READS = 20
@@ -16,22 +16,10 @@ def bytes_read() -> int:
     return int(Path("/proc/self/io").read_text().split()[1])
 
 
-@open_bug("readers_reload_a_growing_archives_log")
 def test_readers_reload_a_growing_archives_log(lab: Lab, trigger: bool) -> None:
     """A read costs the same whether or not the archive is at work.
 
-    An archive has 3,000 rows, and gains a step between each two reads of one row of 64 bytes. Each
-    read should take in a few KiB, but parses the whole of `steps.jsonl` again. Once that takes
-    longer than the archive's round, every read does so twice, one thread at a time. With 100,000
-    rows and ten new steps a second, `sluice convert` wrote 17% in 100 s, where it takes 5 s beside
-    an idle archive, and CDO did not finish 300 records in 100 s, where it takes 0.9 s. Steps whose
-    attributes differ, as those of dated files do, make the log long much sooner.
-
-    Cause: src/dataset/dataset.cpp, Dataset::Parts::ArchiveNow, which Read calls before and after
-    each read, calls ArchivedRows::Load under its mutex whenever the log's record has changed.
-
-    Rule: a reader that has a log's first lines reads only the new ones. The record's checksum is a
-    chain, so that shows that the old ones stand.
+    An archive has 3,000 rows, and gains a step between each two reads of one row.
     """
     cluster = lab.up()
     declared = sluice.Declaration(

@@ -1,19 +1,7 @@
-"""A reader sees only whole rows, and `step_count` is the true count.
+"""A reader sees only whole rows, with their true counts.
 
-An archive of daily means is killed as it shows a new row. xarray's engine, the netCDF layer and
-`sluice convert` then have that row with a `step_count` of 0, which means "masked", or with the time
-bounds [0, 0], by which `--per` files it under the date that the units count from. There is no
-error. After the archive has been run again and is right, `sluice convert` calls the wrong file "up
-to date", so it stays wrong for good. A reader beside a running archive has the same window.
-
-About one kill in 30 that comes just as `step/.zarray` changes shows it, so this test repeats the
-kill until one does, up to 400 times.
-
-Cause: `LoadOnce` in src/dataset/archived_rows.cpp takes the shape in `step/.zarray` for the rows
-that are shown. `Publisher::ShowGrowth` in src/archive/series/publisher.cpp writes that file side by
-side with the chunks of `step_count`, `NAME_step_count` and `TIME_bnds`, and not after them.
-
-Rule: what decides which rows a reader sees is written last, as `.zmetadata` is for Zarr's readers.
+An archive of daily means is killed as it shows a new row. About one such kill in 30 comes between
+two of its files, so the test repeats it.
 """
 
 import subprocess
@@ -22,7 +10,7 @@ from pathlib import Path
 
 import xarray
 
-from lab import PATIENCE, SLUICE, Lab, expect, open_bug
+from lab import PATIENCE, SLUICE, Lab, expect
 from lab.archives import await_release, opened
 from lab.dated_models import put_hours
 from lab.netcdf_files import convert, raw
@@ -32,7 +20,6 @@ SHAPE = Path("out/step/.zarray")
 ARCHIVE = (SLUICE, "archive", "s", "--to", "out", "--mean", "day")
 
 
-@open_bug("row_is_shown_before_its_count_and_bounds")
 def test_row_is_shown_before_its_count_and_bounds(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     model = client.writer("s")

@@ -1,18 +1,6 @@
-"""Convert writes only files that are out of date, and a follower's files are whole.
+"""A conversion never replaces a file with one from an earlier state of the archive.
 
-A follower writes daily files, and the user has moved the first away, as the manual allows. A plain
-`sluice convert` is run beside it, for a look at the day that is under way. While that rewrites the
-first day, the second day ends, and the follower writes its file, with 24 rows. The plain one then
-replaces that file with the 6 rows that it saw as it started. Both exit with 0, and the follower
-never writes the day again, so 18 archived rows are in no file. A stop and a continue stand here for
-the minutes that real files take.
-
-Cause: `Outputs::Refresh` in src/convert/outputs.cpp takes any other stamp than its own for an older
-one, though its own view of the archive may be the older. The follower's `done_` then keeps it from
-looking at the file again.
-
-Rule: a file is replaced only by a view of the archive that is still current for that file's period,
-so a converter loads the archive again before each file, or converters of one name take a lock.
+A stop and a continue stand for the minutes that real files take.
 """
 
 import signal
@@ -21,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 import sluice
-from lab import PATIENCE, SLUICE, Lab, expect, open_bug, wait_until
+from lab import PATIENCE, SLUICE, Lab, expect, wait_until
 from lab.archives import await_release, start_archive
 from lab.dated_models import TIME
 from lab.netcdf_files import raw
@@ -32,7 +20,6 @@ CONVERT = (SLUICE, "convert", "out", "--to", "out.nc", "--per", "day", "--thread
 FIRST, SECOND = Path("out_2000-01-01.nc"), Path("out_2000-01-02.nc")
 
 
-@open_bug("slow_convert_overwrites_followers_newer_file")
 def test_slow_convert_overwrites_followers_newer_file(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     archiver = start_archive(lab)

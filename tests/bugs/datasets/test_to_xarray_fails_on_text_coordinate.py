@@ -1,23 +1,11 @@
-"""`to_xarray` decodes a step as `open_dataset` does, with coordinates.
-
-A step has `char station(station, letters)`, which is how netCDF 3 and xarray itself store a
-coordinate of texts, and so what a model's file gives under `sluice run --netcdf`. `open_dataset`
-reads such a file with the coordinate [b"Hoy", b"Ayr"]. With Debian 12's xarray, `to_xarray` raises
-MissingDimensionsError, also if only the field is asked for, since that brings its coordinate along.
-
-Cause: `to_dataset` (bindings/python/sluice/_xarray.py) makes an `xarray.Dataset` of the raw
-letters, and only then calls `decode_cf`. `open_dataset` joins the letters first.
-
-Rule: decode the variables before they become a Dataset, as `conventions.decode_cf_variables` does.
-"""
+"""`to_xarray` joins the letters of a coordinate of texts, as `open_dataset` does."""
 
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("to_xarray_fails_on_text_coordinate")
 def test_to_xarray_fails_on_text_coordinate(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     name = "station" if trigger else "name"
