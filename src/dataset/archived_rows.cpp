@@ -207,8 +207,10 @@ Status ArchivedRows::ReadStored(const ShownVariable& variable, std::uint64_t row
   const std::uint64_t row_bytes = geometry::Elements(tile) * element;
   const std::uint64_t row_start = row % chunk_rows * row_bytes;
   Box grid = BoundsOf(piece);
+  Box tiles = geometry::Whole(variable.stored.shape);
   for (std::size_t axis = 0; axis < tile.size(); ++axis) {
     const std::uint64_t end = DivideUp(grid.start[axis] + grid.count[axis], tile[axis]);
+    tiles.count[axis] = DivideUp(tiles.count[axis], tile[axis]);
     grid.start[axis] /= tile[axis];
     grid.count[axis] = end - grid.start[axis];
   }
@@ -224,10 +226,11 @@ Status ArchivedRows::ReadStored(const ShownVariable& variable, std::uint64_t row
     for (std::size_t axis = 0; axis < tile.size(); ++axis) last.start[axis] += last.count[axis] - 1;
     const std::uint64_t first = PlaceOf(part->box.start, box) * element;
     const std::uint64_t end = (PlaceOf(last.start, box) + 1) * element;
-    status = Unpack(folder / variable.stored.name / fmt::to_string(fmt::join(key, ".")),
-                    has_rows && variable.array, chunk_rows * row_bytes, row_start + first,
-                    row_start + end)
-                 .map([&](const Unpacked& got) {
+    ChunkFile chunk{folder / variable.stored.name / fmt::to_string(fmt::join(key, ".")),
+                    chunk_rows * row_bytes, element, has_rows && variable.array};
+    if (!variable.checksums.empty()) chunk.checksum = variable.checksums.at(PlaceOf(place, tiles));
+    status = Unpack(chunk, row_start + first, row_start + end)
+.map([&](const Unpacked& got) {
                    CopyFrom(ByteView(got.values).subspan(row_start + first - got.first_byte), box,
                             first, *part);
                  });

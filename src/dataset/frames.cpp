@@ -36,7 +36,9 @@ struct Blosc {
 };
 
 struct FrameHeader {
-  std::uint32_t form = 0;
+  std::uint16_t versions = 0;
+  std::uint8_t flags = 0;
+  std::uint8_t element_bytes = 0;
   std::uint32_t bytes = 0;
   std::uint32_t block_bytes = 0;
   std::uint32_t frame_bytes = 0;
@@ -86,8 +88,8 @@ bool UnpackBlock(const Blosc& blosc, int file, FrameHeader header, std::size_t b
 
 }  // namespace
 
-Result<Unpacked> Unpack(const std::filesystem::path& chunk, bool grows, std::uint64_t chunk_bytes,
-                        std::uint64_t first, std::uint64_t end) {
+Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first, std::uint64_t end) {
+  const auto& [chunk, chunk_bytes, element_bytes, grows, checksum] = described;
   static const Blosc kBlosc;
   if (kBlosc.validate == nullptr || kBlosc.decompress == nullptr) {
     return Fail(Code::kSystem,
@@ -99,7 +101,8 @@ Result<Unpacked> Unpack(const std::filesystem::path& chunk, bool grows, std::uin
   if (!file) return Fail(wire::FileError("open", chunk, errno));
   FrameHeader header;
   bool sound = ReadValue(file.get(), header, 0) && header.bytes == chunk_bytes &&
-               header.block_bytes > 0 && header.block_bytes <= chunk_bytes;
+               header.block_bytes > 0 && header.block_bytes <= chunk_bytes &&
+ header.element_bytes == element_bytes && (!grows || header.flags == kGrowingFlags);
   Unpacked unpacked;
   if (sound && grows) {
     const std::uint64_t size = header.block_bytes;
@@ -111,7 +114,8 @@ Result<Unpacked> Unpack(const std::filesystem::path& chunk, bool grows, std::uin
   } else if (sound) {
     Bytes frame(std::min<std::uint64_t>(header.frame_bytes, chunk_bytes + sizeof header));
     unpacked.values.resize(chunk_bytes);
-    sound = ReadSome(file.get(), frame, 0) == frame.size() && kBlosc.Decode(frame, unpacked.values);
+    sound = ReadSome(file.get(), frame, 0) == frame.size() && kBlosc.Decode(frame, unpacked.values) &&
+ (!checksum || checksum == ChecksumOf(unpacked.values));
   }
   if (sound) return unpacked;
   return Fail(Damaged(chunk, "it is not a chunk that `sluice archive` wrote"));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/checksum.h"
 
@@ -9,6 +10,9 @@ namespace sluice::dataset {
 
 // No block is so long, so this tells a checksum from the next block. Release 0.4.0 wrote none.
 inline constexpr std::uint32_t kChecksumTag = 0xc5c5'c5c5;
+
+// Shuffled, not split, and by zstd.
+inline constexpr unsigned kGrowingFlags = 0x91;
 
 // What follows a block of a growing chunk.
 [[nodiscard]] inline std::uint64_t TrailerOf(ByteView block) {
@@ -20,10 +24,16 @@ struct Unpacked {
   Bytes values{};
 };
 
-// At least the bytes from `first` to `end` of a chunk that has `chunk_bytes`. Of one that `grows`
-// it reads only their blocks.
-[[nodiscard]] Result<Unpacked> Unpack(const std::filesystem::path& chunk, bool grows,
-                                      std::uint64_t chunk_bytes, std::uint64_t first,
-                                      std::uint64_t end);
+// What the description says of a chunk.
+struct ChunkFile {
+  std::filesystem::path path;
+  std::uint64_t bytes = 0;
+  std::size_t element_bytes = 0;
+  bool grows = false;
+  std::optional<Checksum> checksum{};  // Of the values of one that does not.
+};
+
+// At least its bytes from `first` to `end`. Of one that grows it reads only their blocks.
+[[nodiscard]] Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first, std::uint64_t end);
 
 }  // namespace sluice::dataset

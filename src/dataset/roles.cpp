@@ -11,6 +11,7 @@
 #include "packing/decoding_attributes.h"
 #include "protocol/declaration.h"
 #include "packing/marks.h"
+#include "dataset/netcdf_form.h"
 
 namespace sluice::dataset {
 namespace {
@@ -31,6 +32,43 @@ std::vector<std::string> NamedBy(const ArraySpec& array) {
     }
   }
   return names;
+}
+
+// The netCDF layer of 0.6.0 declared a text with a NUL as bytes, and netCDF's default as the fill
+// value of some arrays in which that is data.
+ArraySpec AsNowDeclared(ArraySpec array) {
+  if (array.fill == DefaultFillOfIntegers(array.dtype) &&
+      FindAttribute(array.attributes, "_FillValue") == nullptr &&
+      (SizeOf(array.dtype) == 1 || packing::TypeAsRead(array) != array.dtype)) {
+    array.fill.clear();
+  }
+  std::vector<Attribute> attributes;
+  for (const Attribute& each : array.attributes) {
+    const bool may_be_text = !each.is_text && each.dtype == DType::kUint8 &&
+                             (each.name == "units" || each.name == "calendar");
+    const auto text = may_be_text ? TextOfLetters(each.name, each.numbers) : std::nullopt;
+    if (text && each.name == "units") array.units = *text;
+    if (!text || each.name != "units")
+      attributes.push_back(text ? Attribute::Of(each.name, *text) : each);
+  }
+  array.attributes = std::move(attributes);
+  return array;
+}
+
+std::string_view DifferenceOf(const ArraySpec& before, const ArraySpec& now) {
+  if (now.dtype != before.dtype) return "type";
+  if (now.shape != before.shape) return "shape";
+  if (now.dims != before.dims) return "axes' names";
+  if (now.units != before.units) return "units";
+  if (now.keep_bits != before.keep_bits) return "keep_bits";
+  if (now.fill != before.fill) return "fill value";
+  if (before.fixed && !now.fixed) return "being fixed";
+  for (const char* name : packing::kDecodingAttributes) {
+    const Attribute* const was = FindAttribute(before.attributes, name);
+    const Attribute* const is = FindAttribute(now.attributes, name);
+    if (was != nullptr && is != nullptr ? *was != *is : was != is) return name;
+  }
+  return "";
 }
 
 bool CountsTime(const ArraySpec& array) {
@@ -69,6 +107,21 @@ long double FirstNumberOf(const ArraySpec& array, std::string_view name, long do
   const Attribute* const found = FindAttribute(array.attributes, name);
   if (found == nullptr || found->numbers.empty()) return otherwise;
   return packing::RealOf(found->dtype, ByteView(found->numbers).first(SizeOf(found->dtype)));
+}
+
+std::optional<std::string> TextOfLetters(std::string_view name, ByteView letters) {
+  const auto end = std::ranges::find(letters, std::byte{});
+  const bool has_more = std::any_of(end, letters.end(), [](std::byte letter) {
+    return letter != std::byte{} && letter != std::byte{' '};
+  });
+  constexpr std::array<std::string_view, 7> kOthersOfCf{
+      "units", "calendar", "axis", "positive", "standard_name", "long_name", "cell_methods"};
+  if (has_more && std::ranges::count(kOthersOfCf, name) == 0 &&
+      std::ranges::count(kNamingCoordinates, name) == 0) {
+    return std::nullopt;
+  }
+  return std::string(reinterpret_cast<const char*>(letters.data()),  // NOLINT(*-cast)
+                     end - letters.begin());
 }
 
 bool HasDates(const ArraySpec& array) {
@@ -154,19 +207,8 @@ bool IsAdiosMetadata(const ArraySpec& array) {
 }
 
 std::string_view ChangeOf(const ArraySpec& before, const ArraySpec& now) {
-  if (now.dtype != before.dtype) return "type";
-  if (now.shape != before.shape) return "shape";
-  if (now.dims != before.dims) return "axes' names";
-  if (now.units != before.units) return "units";
-  if (now.keep_bits != before.keep_bits) return "keep_bits";
-  if (now.fill != before.fill) return "fill value";
-  if (before.fixed && !now.fixed) return "being fixed";
-  for (const char* name : packing::kDecodingAttributes) {
-    const Attribute* const was = FindAttribute(before.attributes, name);
-    const Attribute* const is = FindAttribute(now.attributes, name);
-    if (was != nullptr && is != nullptr ? *was != *is : was != is) return name;
-  }
-  return "";
+  const std::string_view changed = DifferenceOf(before, now);
+  return changed.empty() || DifferenceOf(AsNowDeclared(before), now).empty() ? "" : changed;
 }
 
 bool MayHaveEditions(const ArraySpec& array, const Declaration& step) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "sluice/model.h"
+#include "base/basics.h"
 
 namespace sluice::dataset {
 
@@ -27,6 +28,10 @@ inline constexpr const char* kRecordDimension = "sluice_record_dim";
 [[nodiscard]] std::string TextAttribute(const ArraySpec& array, std::string_view name);
 [[nodiscard]] long double FirstNumberOf(const ArraySpec& array, std::string_view name,
                                         long double otherwise);
+
+// The text of a netCDF attribute, up to its first NUL, as tools read it. None if more than blanks
+// follow, unless it is one by which they decode.
+[[nodiscard]] std::optional<std::string> TextOfLetters(std::string_view name, ByteView letters);
 
 // Its units count from a date, or its digits spell one.
 [[nodiscard]] bool HasDates(const ArraySpec& array);

@@ -16,7 +16,8 @@ Json Shown::ToJson() const {
             {"array", each.array ? ArrayJson(*each.array) : Json()},
             {"since", each.since},
             {"series", each.series},
- {"is_as_written", each.is_as_written}};
+ {"is_as_written", each.is_as_written},
+{"checksums", each.checksums}};
   };
   return {{"stream", TextJson(stream)},
           {"takes_all", takes_all},
@@ -29,7 +30,7 @@ Shown Shown::From(const Json& json) {
     const Json& array = each.at("array");
     return {ArrayFrom(each.at("stored")), each.at("chunks").get<std::vector<std::uint64_t>>(),
             array.is_null() ? std::nullopt : std::optional(ArrayFrom(array)), each.at("since"),
-            each.at("series"), each.value("is_as_written", false)};
+            each.at("series"), each.value("is_as_written", false), each.value("checksums", std::vector<Checksum>())};
   };
   return {TextFrom(json.at("stream")), json.at("takes_all"),
           Each(json.at("attributes"), AttributeFrom), Each(json.at("variables"), variable_from)};

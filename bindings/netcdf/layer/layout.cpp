@@ -1,4 +1,5 @@
 #include "layer/layout.h"
+#include "packing/marks.h"
 
 #include <ranges>
 
@@ -18,7 +19,9 @@ ArraySpec ArrayOf(const Variable& variable, const Header& header, const Tile& ti
   array.attributes = Without(variable.attributes, tile.left_out);
   // As in netCDF's own tools, every byte is data unless an attribute says otherwise.
   const bool has_own_fill = FindAttribute(array.attributes, "_FillValue") != nullptr;
-  if (variable.dtype != DType::kText && (SizeOf(variable.dtype) > 1 || has_own_fill)) {
+  // So is the default of a signed type, which lies in the middle of unsigned numbers.
+  const bool is_all_data = SizeOf(variable.dtype) == 1 || packing::TypeAsRead(array) != array.dtype;
+  if (variable.dtype != DType::kText && (!is_all_data || has_own_fill)) {
     array.fill = variable.fill;
   }
   if (const std::string units = TextOf(array.attributes, "units");

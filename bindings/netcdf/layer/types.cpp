@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "layer/values.h"
+#include "dataset/roles.h"
 
 namespace sluice::netcdf {
 namespace {
@@ -36,9 +37,8 @@ std::optional<DType> DTypeFor(int type) {
 
 Attribute MakeAttribute(std::string name, DType dtype, Bytes values) {
   if (dtype == DType::kText) {
-    std::string text(reinterpret_cast<const char*>(values.data()), values.size());
-    text.erase(text.find_last_not_of('\0') + 1);
-    if (text.find('\0') == std::string::npos) return Attribute::Of(std::move(name), text);
+    if (const std::optional<std::string> text = dataset::TextOfLetters(name, values))
+      return Attribute::Of(std::move(name), *text);
     dtype = DType::kUint8;
   }
   return {std::move(name), false, values.size() != SizeOf(dtype), dtype, std::move(values)};

@@ -45,6 +45,7 @@ struct Series {
   Times times{};                // Of all the steps that have had it.
   std::uint64_t fixed_sum = 0;  // A step with this one has the same values, if it is fixed.
   bool is_edition = false;  // It has the later values of a fixed array that an earlier series has.
+  std::vector<Checksum> tile_checksums{};  // If it is stored once.
   bool is_as_written = false;  // As in dataset::Origin.
 
   [[nodiscard]] bool HasOnlyMeans() const {

@@ -28,6 +28,15 @@ Result<Dating> ReadDating(SourceStep& step, const Client& client, Catalog& catal
   }
   if (bounds != catalog.time_bounds)
     return Fail(Code::kConflict, "its time has other bounds than the first step's, or none");
+  // A folder may have begun with such a one, which release 0.6.0 took for the standard calendar.
+  const auto has_odd_calendar = [&](const ArraySpec& array) {
+    const Attribute* const calendar = FindAttribute(array.attributes, "calendar");
+    return array.name == catalog.time && calendar != nullptr && !calendar->is_text;
+  };
+  if (has_odd_calendar(*clock->time) ||
+      std::ranges::any_of(catalog.series, has_odd_calendar, &Series::declared)) {
+    return Fail(Code::kConflict, "its calendar, or that of the folder's first step, is no text");
+  }
   const auto missing = [](const ArraySpec& array) {
     return Fail(Code::kConflict, "its {} is missing", Quoted(array.name));
   };

@@ -26,6 +26,7 @@ constexpr std::size_t kLengthWord = 3;
 constexpr std::size_t kFlagsByte = 2;
 constexpr unsigned kNotSplit = 0x10;
 constexpr unsigned kFrameFlags = BLOSC_DOSHUFFLE | kNotSplit | BLOSC_ZSTD_FORMAT << 5U;
+static_assert(kFrameFlags == dataset::kGrowingFlags);
 
 // A block is its length, and then its bytes. One that is as long as its values is only shuffled.
 void AppendBlock(ByteView values, std::size_t element, Bytes& blocks) {

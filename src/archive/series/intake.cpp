@@ -112,8 +112,9 @@ Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& st
     return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
                 Quoted(series.declared.name));
   }
-  return ChecksumOfValues(series, step, client).and_then([&](Checksum values) -> Result<bool> {
-    if (values == series.coordinate) {
+  return ChecksumsOfTiles(series, step, client).and_then([&](std::vector<Checksum> tiles) -> Result<bool> {
+    if (ChecksumOfAll(tiles) == series.coordinate) {
+ series.tile_checksums = std::move(tiles);
       series.fixed_sum = now.shared ? 0 : step.fixed_sum();
       return false;
     }
@@ -174,11 +175,14 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
         recipe.Takes(spec) || implied.contains(spec.name) || changed.contains(spec.name);
     if (is_known[array] || !is_wanted) continue;
     if (!step.Find(spec.name) && !IsKeptUnwritten(spec, manifest.declaration)) continue;
+    // Release 0.5.0 took no coordinates, so nothing says that its rows had these.
+    const bool comes_late =
+        !catalog.names_axis && !recipe.Takes(spec) && step.live().step != catalog.first_step;
     const bool is_once =
-        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec, manifest.declaration) && !manifest.HasHoles(array));
-    // Release 0.5.0 took no coordinates, and a time of only a period's later steps would misdate
-    // it.
-    if (joins_period && !catalog.names_axis && !is_once && !recipe.Takes(spec)) continue;
+        spec.fixed || (dataset::IsCoordinateOfItsAxis(spec, manifest.declaration) &&
+                       !manifest.HasHoles(array) && !comes_late);
+    // A time of only a period's later steps would misdate it.
+    if (joins_period && comes_late && !is_once) continue;
     Series& series = met.emplace_back(Series{spec, step.live().step});
     series.is_as_written = dataset::ToldAxisOf(manifest.declaration.attributes) &&
                            !HasSomeHoles(manifest, array) &&
@@ -215,9 +219,10 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
           FormatSize(core::ArrayBytes(spec)));
     }
     if (is_once) {
-      const Result<Checksum> values = ChecksumOfValues(series, step, client);
+      const Result<std::vector<Checksum>> values = ChecksumsOfTiles(series, step, client);
       if (!values) return Fail(values.error());
-      series.coordinate = *values;
+      series.coordinate = ChecksumOfAll(*values);
+series.tile_checksums = *values;
       series.fixed_sum = spec.shared ? 0 : step.fixed_sum();
       series.is_edition = changed.contains(spec.name);
       continue;

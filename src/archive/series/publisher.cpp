@@ -160,6 +160,7 @@ std::vector<Publisher::Variable> Publisher::Variables() const {
       variable.shown.array = series.declared;
       variable.shown.since = series.since;
       variable.shown.series = number;
+      variable.shown.checksums = series.tile_checksums;
       variable.shown.is_as_written = series.is_as_written;
       if (!hides_mark || series.coordinate) continue;
       variable.prepare = [this, number, statistic] { return WriteEmptyChunks(number, statistic); };

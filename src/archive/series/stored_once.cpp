@@ -3,6 +3,7 @@
 #include "archive/compression.h"
 #include "archive/files.h"
 #include "geometry/box.h"
+#include <numeric>
 
 namespace sluice::archive {
 namespace {
@@ -33,13 +34,20 @@ std::filesystem::path FileOfTile(const Series& series, const Tile& tile) {
          (tile.key.empty() ? "0" : tile.key.substr(1));
 }
 
-Result<Checksum> ChecksumOfValues(const Series& series, SourceStep& step, const Client& client) {
-  std::optional<Checksum> all;
+Result<std::vector<Checksum>> ChecksumsOfTiles(const Series& series, SourceStep& step,
+                                               const Client& client) {
+  std::vector<Checksum> all;
   const auto add = [&](const Tile& /*tile*/, ByteView values) {
-    all = all ? HashOf(*all, ChecksumOf(values)) : ChecksumOf(values);
+    all.push_back(ChecksumOf(values));
     return Status();
   };
-  return ForEachTile(series, step, client, add).map([&] { return all.value_or(0); });
+  return ForEachTile(series, step, client, add).map([&] { return std::move(all); });
+}
+
+Checksum ChecksumOfAll(std::span<const Checksum> tiles) {
+  if (tiles.empty()) return 0;
+  return std::accumulate(tiles.begin() + 1, tiles.end(), tiles.front(),
+                         [](Checksum all, Checksum next) { return HashOf(all, next); });
 }
 
 Status SaveValues(const std::filesystem::path& archive, const Series& series, SourceStep& step,
