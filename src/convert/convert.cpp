@@ -69,7 +69,9 @@ class Conversion {
   // A running archive may take rows back, or change how it stores them, while they are read.
   Status Update(bool is_last) {
     for (;;) {
-      auto rows = loaded_ ? loaded_->Reload() : dataset::ArchivedRows::Load(choices_.archive, archive::DescribeOldArchive);
+      auto rows = loaded_
+                      ? loaded_->Reload()
+                      : dataset::ArchivedRows::Load(choices_.archive, archive::DescribeOldArchive);
       if (!rows) return Fail(rows.error());
       loaded_ = std::make_shared<const dataset::ArchivedRows>(std::move(*rows));
       Status status = launch::CreateFolders(choices_.to.parent_path()).and_then([&] {

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <numeric>
 #include <regex>
 #include <sstream>
-#include <numeric>
 
 #include "archive/files.h"
 #include "archive/series/catalog.h"
@@ -35,8 +35,8 @@ std::uint64_t HashOfRows(const dataset::ArchivedRows& archive,
 
 // All that a file has beside its rows.
 std::uint64_t HashOfForm(const dataset::NetcdfLayout& layout, int deflate) {
-  std::uint64_t hash = HashOf(dataset::ChecksumOfText(layout.axis),
-                              ChecksumOf(Encode(layout.attributes)), deflate);
+  std::uint64_t hash =
+      HashOf(dataset::ChecksumOfText(layout.axis), ChecksumOf(Encode(layout.attributes)), deflate);
   for (const dataset::NetcdfVariable& each : layout.variables)
     hash = HashOf(hash, ChecksumOf(Encode(each.form.shown())));
   return hash;
@@ -224,7 +224,9 @@ Status Outputs::CheckStillDue(const dataset::ArchivedRows& archive, const std::s
 
 // Each run has a draft of its own, and removes the others. So of two that run at once one may fail,
 // but no file is ever a mixture.
-Status Outputs::Write(const Source& source, const dataset::Dataset& part, dataset::NetcdfLayout layout, const std::string& label, const Rows& rows, const Stamp& stamp) {
+Status Outputs::Write(const Source& source, const dataset::Dataset& part,
+                      dataset::NetcdfLayout layout, const std::string& label, const Rows& rows,
+                      const Stamp& stamp) {
   const fs::path path = PathOf(label);
   const std::string drafts = archive::DraftOf(path).filename().native() + ".";
   for (const fs::path& old : launch::EntriesStartingWith(path.parent_path(), drafts))
@@ -255,7 +257,7 @@ Status Outputs::Write(const Source& source, const dataset::Dataset& part, datase
             if (::fdatasync(file.get()) != 0) return Fail(wire::FileError("write", path, errno));
             return CheckStillDue(*source.archive(), label, rows);
           })
-.and_then([&] { return RenameLastingly(draft, path); });
+          .and_then([&] { return RenameLastingly(draft, path); });
   if (!status) {
     const bool was_removed = ::unlink(draft.c_str()) != 0 && errno == ENOENT;
     if (!was_removed || status.error().code != Code::kSystem) return status;

@@ -38,9 +38,13 @@ class Outputs {
   [[nodiscard]] Stamp StampOf(const std::string& label) const;
   [[nodiscard]] Status Refresh(const Source& source, const std::string& label, const Rows& rows);
   [[nodiscard]] Status Write(const Source& source, const dataset::Dataset& part,
- dataset::NetcdfLayout layout, const std::string& label, const Rows& rows, const Stamp& stamp);
-  [[nodiscard]] Result<dataset::NetcdfLayout> LayoutOf(const Source& source, const dataset::Dataset& part, const std::string& label, const Rows& rows);
-  [[nodiscard]] Status CheckStillDue(const dataset::ArchivedRows& archive, const std::string& label, const Rows& rows);
+                             dataset::NetcdfLayout layout, const std::string& label,
+                             const Rows& rows, const Stamp& stamp);
+  [[nodiscard]] Result<dataset::NetcdfLayout> LayoutOf(const Source& source,
+                                                       const dataset::Dataset& part,
+                                                       const std::string& label, const Rows& rows);
+  [[nodiscard]] Status CheckStillDue(const dataset::ArchivedRows& archive, const std::string& label,
+                                     const Rows& rows);
   void NoteRows(const dataset::ArchivedRows& archive);
   [[nodiscard]] Status SetAsideIfUntrue(const dataset::ArchivedRows& archive,
                                         const std::string& label, const Rows& rows);
@@ -53,9 +57,10 @@ class Outputs {
   // What stands for that in a folder of release 0.4.0, until a later one gives it an id.
   std::uint64_t early_id_ = 0;
   // The files that this run has seen to. The user may have moved them since.
-  using Done = std::pair<std::uint64_t, std::uint64_t>;  // The hash of its rows, and `form_of_all_`.
+  using Done =
+      std::pair<std::uint64_t, std::uint64_t>;  // The hash of its rows, and `form_of_all_`.
   std::map<std::string, Done> done_;
-  std::uint64_t form_of_all_ = 0;  // Later rows can change the form of a file.
+  std::uint64_t form_of_all_ = 0;      // Later rows can change the form of a file.
   std::map<std::string, Stamp> seen_;  // Files that are older than the rows that were loaded last.
   // Of so many of the archive's first rows, which have this hash.
   dataset::Constants constants_;

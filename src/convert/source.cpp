@@ -11,7 +11,9 @@
 namespace sluice::convert {
 
 Source::Source(std::shared_ptr<const dataset::ArchivedRows> archive, dataset::Dataset whole)
-    : archive_(std::move(archive)), whole_(std::move(whole)), arrays_(dataset::WithoutRecordAxis(whole_.variables())) {}
+    : archive_(std::move(archive)),
+      whole_(std::move(whole)),
+      arrays_(dataset::WithoutRecordAxis(whole_.variables())) {}
 
 Result<Source> Source::Of(std::shared_ptr<const dataset::ArchivedRows> archive) {
   return dataset::Dataset::Of(archive, 0, archive->rows.size() - 1)

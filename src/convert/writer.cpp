@@ -5,8 +5,8 @@
 #include "archive/chunks.h"
 #include "convert/deflate.h"
 #include "convert/netcdf_file.h"
-#include "geometry/box.h"
 #include "dataset/roles.h"
+#include "geometry/box.h"
 
 namespace sluice::convert {
 namespace {

@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "archive/crew.h"
+#include "convert/libraries.h"
 #include "convert/source.h"
 #include "dataset/netcdf_layout.h"
-#include "convert/libraries.h"
 
 namespace sluice::convert {
 

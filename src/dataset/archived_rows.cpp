@@ -1,9 +1,9 @@
 #include "dataset/archived_rows.h"
 
 #include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <sstream>
-#include <cstdlib>
 #include <utility>
 
 #include "base/text.h"
@@ -46,7 +46,8 @@ bool ReadLog(const Json& earlier, const Json& record, ArchivedRows& loaded) {
     if (json.at("row") == rows.size() || rows.empty()) {
       rows.push_back({json.at("step"), json.at("fingerprint")});
     } else {
-      rows.back().fingerprint = HashOf(rows.back().fingerprint, json.at("fingerprint").get<std::uint64_t>());
+      rows.back().fingerprint =
+          HashOf(rows.back().fingerprint, json.at("fingerprint").get<std::uint64_t>());
       const std::set<std::uint32_t>& before = loaded.kinds[rows.back().kind].lacking;
       std::erase_if(kind.lacking, [&](std::uint32_t series) { return !before.contains(series); });
     }
@@ -107,23 +108,26 @@ ArchivedRows LoadOnce(const fs::path& archive, const ArchivedRows::Describe& des
                  return ReadRecord(LogFolderOf(archive));
                })
                .and_then([&](const Json& log) -> Status {
-                 const bool goes_on = earlier != nullptr &&
-   earlier->log.value("masked", Json()) == log.value("masked", Json());
- if (goes_on) {
-   loaded.kinds = earlier->kinds;
- loaded.steps.reserve(earlier->steps.size() + kRowsAhead);
- loaded.steps = earlier->steps;
-   loaded.rows.reserve(earlier->rows.size() + kRowsAhead);
-   for (const auto* part : {&earlier->rows, &earlier->unshown})
-     loaded.rows.insert(loaded.rows.end(), part->begin(), part->end());
- }
- if (!ReadLog(goes_on ? earlier->log : Json::object(), log, loaded))
-   return Fail(Damaged(LogFolderOf(archive), "its checksum is wrong"));
- // After a rewind, fewer are shown before any is logged again.
- const std::size_t shown = std::min({loaded.rows.size(), log.at("rows").get<std::size_t>(), shown_rows, RowsShownBy(archive)});
- loaded.unshown.assign(loaded.rows.begin() + static_cast<std::ptrdiff_t>(shown), loaded.rows.end());
- loaded.rows.resize(shown);
-loaded.cluster = log.at("cluster");
+                 const bool goes_on = earlier != nullptr && earlier->log.value("masked", Json()) ==
+                                                                log.value("masked", Json());
+                 if (goes_on) {
+                   loaded.kinds = earlier->kinds;
+                   loaded.steps.reserve(earlier->steps.size() + kRowsAhead);
+                   loaded.steps = earlier->steps;
+                   loaded.rows.reserve(earlier->rows.size() + kRowsAhead);
+                   for (const auto* part : {&earlier->rows, &earlier->unshown})
+                     loaded.rows.insert(loaded.rows.end(), part->begin(), part->end());
+                 }
+                 if (!ReadLog(goes_on ? earlier->log : Json::object(), log, loaded))
+                   return Fail(Damaged(LogFolderOf(archive), "its checksum is wrong"));
+                 // After a rewind, fewer are shown before any is logged again.
+                 const std::size_t shown =
+                     std::min({loaded.rows.size(), log.at("rows").get<std::size_t>(), shown_rows,
+                               RowsShownBy(archive)});
+                 loaded.unshown.assign(loaded.rows.begin() + static_cast<std::ptrdiff_t>(shown),
+                                       loaded.rows.end());
+                 loaded.rows.resize(shown);
+                 loaded.cluster = log.at("cluster");
                  loaded.life = log.value("life", std::uint64_t{});
                  loaded.attempt = log.at("attempt");
                  loaded.has_missed = !log.value("missed", Json::array()).empty();
@@ -229,11 +233,9 @@ Status ArchivedRows::ReadStored(const ShownVariable& variable, std::uint64_t row
     ChunkFile chunk{folder / variable.stored.name / fmt::to_string(fmt::join(key, ".")),
                     chunk_rows * row_bytes, element, has_rows && variable.array};
     if (!variable.checksums.empty()) chunk.checksum = variable.checksums.at(PlaceOf(place, tiles));
-    status = Unpack(chunk, row_start + first, row_start + end)
-.map([&](const Unpacked& got) {
-                   CopyFrom(ByteView(got.values).subspan(row_start + first - got.first_byte), box,
-                            first, *part);
-                 });
+    status = Unpack(chunk, row_start + first, row_start + end).map([&](const Unpacked& got) {
+      CopyFrom(ByteView(got.values).subspan(row_start + first - got.first_byte), box, first, *part);
+    });
   });
   return status;
 }

@@ -45,10 +45,10 @@ struct ArchivedRows {
   [[nodiscard]] bool Has(const ShownVariable& variable, std::uint64_t row) const;
   // The piece has no axis for the row, which a fixed variable ignores. Integers that were widened
   // for a mark may be read in their own type, with `unwritten` in its place.
-  [[nodiscard]] Status Read(const ShownVariable& variable, std::uint64_t row,
-                            const Target& piece, ByteView unwritten = {}) const;
+  [[nodiscard]] Status Read(const ShownVariable& variable, std::uint64_t row, const Target& piece,
+                            ByteView unwritten = {}) const;
   [[nodiscard]] Status ReadStored(const ShownVariable& variable, std::uint64_t row,
- const Target& piece) const;
+                                  const Target& piece) const;
 
   std::filesystem::path folder;
   Describe describe{};

@@ -95,7 +95,7 @@ class Dataset::Parts {
   // Unless it `wants_more`, it may lack rows that were shown a moment ago.
   [[nodiscard]] Result<Archive> ArchiveNow(bool wants_more = false) const {
     std::unique_lock lock(mutex_);
-    const Archive known = archive_;
+    Archive known = archive_;
     lock.unlock();
     const auto serves = [&](const Archive& archive) {
       return archive && (wants_more ? archive->IsCurrent() : archive->HasSameLog());
@@ -260,7 +260,8 @@ Result<std::shared_ptr<Dataset::Parts>> OpenOnce(const Sources& sources,
   const Status joined = live != nullptr && *archive
                             ? Join(sources, **archive, client.value(), timeout, *listing)
                             : Status();
-  return joined.and_then([&] { return OutlineOf(sources, timeout, archive->get(), live, listing->steps); })
+  return joined
+      .and_then([&] { return OutlineOf(sources, timeout, archive->get(), live, listing->steps); })
       .and_then([&](Outline outline) -> Result<std::shared_ptr<Dataset::Parts>> {
         const std::vector<Step> shown = Each(outline.rows, [](const Row& row) { return row.step; });
         if (Status whole = CheckNoneLost(sources, listing->image, shown); !whole)

@@ -20,7 +20,6 @@ struct Sources {
   std::string archive{};  // Its folder. Empty: the live steps alone.
   Step first_step = 0;    // Only these rows are shown.
   Step last_step = kMaxStep;
-  bool may_lack_lost = false;  // For one who asks for rows by their steps, and so misses none.
 };
 
 // Where a variable's values are.

@@ -1,8 +1,9 @@
 #include "dataset/date_digits.h"
 
-#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <limits>
+
+#include <boost/algorithm/string.hpp>
 
 #include "base/text.h"
 #include "dataset/roles.h"

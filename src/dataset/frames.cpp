@@ -102,7 +102,7 @@ Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first, std::ui
   FrameHeader header;
   bool sound = ReadValue(file.get(), header, 0) && header.bytes == chunk_bytes &&
                header.block_bytes > 0 && header.block_bytes <= chunk_bytes &&
- header.element_bytes == element_bytes && (!grows || header.flags == kGrowingFlags);
+               header.element_bytes == element_bytes && (!grows || header.flags == kGrowingFlags);
   Unpacked unpacked;
   if (sound && grows) {
     const std::uint64_t size = header.block_bytes;
@@ -114,8 +114,9 @@ Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first, std::ui
   } else if (sound) {
     Bytes frame(std::min<std::uint64_t>(header.frame_bytes, chunk_bytes + sizeof header));
     unpacked.values.resize(chunk_bytes);
-    sound = ReadSome(file.get(), frame, 0) == frame.size() && kBlosc.Decode(frame, unpacked.values) &&
- (!checksum || checksum == ChecksumOf(unpacked.values));
+    sound = ReadSome(file.get(), frame, 0) == frame.size() &&
+            kBlosc.Decode(frame, unpacked.values) &&
+            (!checksum || checksum == ChecksumOf(unpacked.values));
   }
   if (sound) return unpacked;
   return Fail(Damaged(chunk, "it is not a chunk that `sluice archive` wrote"));

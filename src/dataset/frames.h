@@ -34,6 +34,7 @@ struct ChunkFile {
 };
 
 // At least its bytes from `first` to `end`. Of one that grows it reads only their blocks.
-[[nodiscard]] Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first, std::uint64_t end);
+[[nodiscard]] Result<Unpacked> Unpack(const ChunkFile& described, std::uint64_t first,
+                                      std::uint64_t end);
 
 }  // namespace sluice::dataset

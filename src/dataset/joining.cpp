@@ -4,8 +4,8 @@
 
 #include "base/text.h"
 #include "client/archive_calls.h"
-#include "dataset/region.h"
 #include "dataset/cluster_name.h"
+#include "dataset/region.h"
 #include "protocol/declaration.h"
 
 namespace sluice::dataset {
@@ -97,8 +97,9 @@ Result<Listing> List(const Sources& sources, const Client& client, const LiveRow
   const bool is_one = sources.first_step == sources.last_step && sources.archive.empty();
   Result<wire::StreamImage> image = client::ArchiveCalls(client).Read(
       {.stream = sources.stream,
-.only = is_one ? std::optional(sources.first_step) : std::nullopt,
-.with_losses = !is_one && !sources.may_lack_lost}, timeout);
+       .only = is_one ? std::optional(sources.first_step) : std::nullopt,
+       .with_losses = !is_one},
+      timeout);
   if (!image) return Fail(image.error());
   Listing listing{std::move(*image)};
   std::vector<std::optional<OpenStep>> opened(listing.image.steps.size());

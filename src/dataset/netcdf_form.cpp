@@ -5,10 +5,10 @@
 #include <limits>
 
 #include "dataset/records.h"
-#include "packing/marks.h"
-#include "packing/unaligned.h"
 #include "dataset/region.h"
 #include "dataset/roles.h"
+#include "packing/marks.h"
+#include "packing/unaligned.h"
 
 namespace sluice::dataset {
 namespace {

@@ -1,9 +1,10 @@
 // A dataset's variables in netCDF's terms. It needs nothing of netCDF itself.
 #pragma once
 
+#include <optional>
+
 #include "base/basics.h"
 #include "sluice/model.h"
-#include <optional>
 
 namespace sluice::dataset {
 

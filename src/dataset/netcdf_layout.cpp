@@ -1,8 +1,9 @@
 #include "dataset/netcdf_layout.h"
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 #include <cmath>
+
+#include <boost/algorithm/string.hpp>
 
 #include "dataset/cell_methods.h"
 #include "dataset/model_names.h"
@@ -99,7 +100,8 @@ class Planner {
     const bool has_records = !told_.value_or("").empty();
     const ArraySpec* const times = has_time ? time_ : AxisOfTimes();
     const bool is_one_file = told_ && !dataset_.is_reduced();
-    if (choices_.all_rows == 1 && !has_records && (is_one_file || (!has_time && times != nullptr))) {
+    if (choices_.all_rows == 1 && !has_records &&
+        (is_one_file || (!has_time && times != nullptr))) {
       has_rows_ = false;
       if (times != nullptr && times->dims.size() == 1) axis_ = times->dims.front();
       return;
@@ -153,7 +155,8 @@ class Planner {
     if (dataset_.is_reduced() && !is_axis && !array.fixed)
       changes.mark_for_nan = MarkOfStatistics(origin.declared);
     // CF before 1.9 does not know int64, and lets only integers be packed.
-    changes.narrows = choices_.is_lasting && CountsSteps(number) && dataset_.step_end() <= INT32_MAX;
+    changes.narrows =
+        choices_.is_lasting && CountsSteps(number) && dataset_.step_end() <= INT32_MAX;
     changes.unpacks = choices_.is_lasting && dataset_.is_reduced() &&
                       array.dtype == DType::kFloat64 && origin.declared.dtype != array.dtype;
     return {shown, changes};
@@ -164,7 +167,8 @@ class Planner {
     std::vector<Attribute> attributes = array.attributes;
     for (Attribute& each : attributes) {
       const Attribute* const own = FindAttribute(declared.attributes, each.name);
-      if (own != nullptr && std::ranges::count(packing::kMarkAttributes, each.name) > 0) each = *own;
+      if (own != nullptr && std::ranges::count(packing::kMarkAttributes, each.name) > 0)
+        each = *own;
     }
     return attributes;
   }

@@ -5,12 +5,12 @@
 
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "dataset/netcdf_form.h"
+#include "dataset/region.h"
 #include "dataset/roles.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
-#include "dataset/netcdf_form.h"
-#include "dataset/region.h"
 
 namespace sluice::dataset {
 namespace {
@@ -46,7 +46,8 @@ void ShowAsWritten(ArraySpec& variable, Origin& origin) {
 
 class Outliner {
  public:
-  Outliner(const Sources& sources, Timeout timeout, const ArchivedRows* archive, const LiveRows* live)
+  Outliner(const Sources& sources, Timeout timeout, const ArchivedRows* archive,
+           const LiveRows* live)
       : outline_{sources, timeout}, archive_(archive), live_(live) {
     AddVariable({.name = "step",
                  .dtype = DType::kInt64,
@@ -191,7 +192,8 @@ class Outliner {
 
   [[nodiscard]] std::optional<Step> FirstUndated(const Declaration& all) const {
     const ArraySpec* const clock = TimeAmong(all.arrays, ToldAxisOf(all.attributes).value_or(""));
-    if (clock == nullptr || !(HasDates(*clock) || clock->name == outline_.axis)) return std::nullopt;
+    if (clock == nullptr || !(HasDates(*clock) || clock->name == outline_.axis))
+      return std::nullopt;
     const auto time = arrays_.find(outline_.origins[clock - all.arrays.data()].array);
     if (time == arrays_.end()) return std::nullopt;
     std::vector<std::size_t> dated;
@@ -353,8 +355,8 @@ class Outliner {
 
 }  // namespace
 
-Result<Outline> OutlineOf(const Sources& sources, Timeout timeout, const ArchivedRows* archive, const LiveRows* live,
-                          std::span<const OpenStep> steps) {
+Result<Outline> OutlineOf(const Sources& sources, Timeout timeout, const ArchivedRows* archive,
+                          const LiveRows* live, std::span<const OpenStep> steps) {
   Outliner outliner(sources, timeout, archive, live);
   if (archive != nullptr) outliner.AddArchive();
   for (const OpenStep& step : steps) {

@@ -27,7 +27,8 @@ struct Outline {
 };
 
 // `steps` are the live ones that follow the archive's rows, in order.
-[[nodiscard]] Result<Outline> OutlineOf(const Sources& sources, Timeout timeout, const ArchivedRows* archive,
-                                        const LiveRows* live, std::span<const OpenStep> steps);
+[[nodiscard]] Result<Outline> OutlineOf(const Sources& sources, Timeout timeout,
+                                        const ArchivedRows* archive, const LiveRows* live,
+                                        std::span<const OpenStep> steps);
 
 }  // namespace sluice::dataset

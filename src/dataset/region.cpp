@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <future>
 #include <cstring>
+#include <future>
 
 #include "client/pieces/pieces.h"
 

@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <array>
 #include <map>
-
-#include <boost/algorithm/string.hpp>
 #include <regex>
 
+#include <boost/algorithm/string.hpp>
+
+#include "dataset/netcdf_form.h"
 #include "geometry/box.h"
 #include "packing/decoding_attributes.h"
-#include "protocol/declaration.h"
 #include "packing/marks.h"
-#include "dataset/netcdf_form.h"
+#include "protocol/declaration.h"
 
 namespace sluice::dataset {
 namespace {

@@ -2,14 +2,14 @@
 // are, and a field that has lost those cannot be used.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
-#include <map>
 
-#include "sluice/model.h"
 #include "base/basics.h"
+#include "sluice/model.h"
 
 namespace sluice::dataset {
 

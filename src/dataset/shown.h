@@ -14,7 +14,7 @@ struct ShownVariable {
   std::optional<ArraySpec> array{};
   Step since = 0;
   std::uint32_t series = 0;
-  bool is_as_written = false;  // As in Origin.
+  bool is_as_written = false;         // As in Origin.
   std::vector<Checksum> checksums{};  // Of its chunks' values, if it is fixed. 0.6.0 gave none.
   bool operator==(const ShownVariable&) const = default;
 };

@@ -33,7 +33,8 @@ int DefineView(const RealFile& file, const View& view) {
   const std::string& axis = view.axis();
   std::map<std::string, int> dimensions;
   int status = NC_NOERR;
-  if (!axis.empty()) status = calls.def_dim(file.id(), axis.c_str(), NC_UNLIMITED, &dimensions[axis]);
+  if (!axis.empty())
+    status = calls.def_dim(file.id(), axis.c_str(), NC_UNLIMITED, &dimensions[axis]);
   for (const ArraySpec& variable : view.Variables()) {
     std::vector<int> ids;
     for (const std::string& name : variable.dims) {

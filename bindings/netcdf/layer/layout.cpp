@@ -1,7 +1,8 @@
 #include "layer/layout.h"
-#include "packing/marks.h"
 
 #include <ranges>
+
+#include "packing/marks.h"
 
 namespace sluice::netcdf {
 namespace {

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/text.h"
-#include "layer/values.h"
 #include "dataset/roles.h"
+#include "layer/values.h"
 
 namespace sluice::netcdf {
 namespace {

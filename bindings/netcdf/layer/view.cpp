@@ -1,8 +1,9 @@
 #include "layer/view.h"
 
-#include "dataset/records.h"
-#include "dataset/constants.h"
 #include <algorithm>
+
+#include "dataset/constants.h"
+#include "dataset/records.h"
 
 namespace sluice::netcdf {
 
@@ -22,7 +23,9 @@ dataset::NetcdfLayout LayoutOfView(const dataset::Dataset& rows) {
 }  // namespace
 
 View::View(OpenedView opened)
-    : reading_(std::move(opened.dataset)), receipt_(std::move(opened.receipt)), layout_(LayoutOfView(reading_.dataset())) {}
+    : reading_(std::move(opened.dataset)),
+      receipt_(std::move(opened.receipt)),
+      layout_(LayoutOfView(reading_.dataset())) {}
 
 std::vector<ArraySpec> View::Variables() const {
   return dataset::Each(layout_.variables, [](const auto& each) { return each.form.shown(); });

@@ -82,10 +82,10 @@ def to_dataset(
         name: each.attrs.pop("bounds") for name, each in variables.items() if "bounds" in each.attrs
     }
     # As in `open_dataset`: a coordinate of texts has one axis only once its letters are joined.
-    decoded, attrs, coordinates = xarray.conventions.decode_cf_variables(
+    decoded, of_step, coordinates = xarray.conventions.decode_cf_variables(
         variables, dict(step_attrs), decode_times=decode_times, decode_timedelta=False
     )
-    dataset = xarray.Dataset(decoded, attrs=attrs).set_coords(coordinates & decoded.keys())
+    dataset = xarray.Dataset(decoded, attrs=of_step).set_coords(coordinates & decoded.keys())
     unmake_missing_dates(dataset, variables)
     for name, named in bounds.items():
         dataset.variables[name].attrs["bounds"] = named

@@ -72,8 +72,8 @@ Json SeriesJson(const Series& one) {
           {"plain_units", TextJson(one.times.plain_units)},
           {"fixed_sum", one.fixed_sum},
           {"is_edition", one.is_edition},
-{"tile_checksums", one.tile_checksums},
-{"is_as_written", one.is_as_written}};
+          {"tile_checksums", one.tile_checksums},
+          {"is_as_written", one.is_as_written}};
 }
 
 Series SeriesFrom(const Json& json, std::uint64_t mark) {
@@ -99,8 +99,8 @@ Series SeriesFrom(const Json& json, std::uint64_t mark) {
       .times = {json.value("misses_times", false), TextFrom(json.value("plain_units", Json("")))},
       .fixed_sum = json.value("fixed_sum", std::uint64_t{}),
       .is_edition = json.value("is_edition", false),
-.tile_checksums = json.value("tile_checksums", std::vector<Checksum>()),
-.is_as_written = json.value("is_as_written", false)};
+      .tile_checksums = json.value("tile_checksums", std::vector<Checksum>()),
+      .is_as_written = json.value("is_as_written", false)};
 }
 
 Json RecipeJson(const Recipe& recipe) {
@@ -240,7 +240,8 @@ dataset::Renames Catalog::Renamed() const {
   for (const Series& one : series) {
     const std::string& array = one.declared.name;
     const std::string& variable = one.variables.front();
-    if (variable != array && dataset::IsVariableOf(array, variable)) renames.emplace(array, variable);
+    if (variable != array && dataset::IsVariableOf(array, variable))
+      renames.emplace(array, variable);
   }
   return renames;
 }

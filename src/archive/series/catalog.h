@@ -46,7 +46,7 @@ struct Series {
   std::uint64_t fixed_sum = 0;  // A step with this one has the same values, if it is fixed.
   bool is_edition = false;  // It has the later values of a fixed array that an earlier series has.
   std::vector<Checksum> tile_checksums{};  // If it is stored once.
-  bool is_as_written = false;  // As in dataset::Origin.
+  bool is_as_written = false;              // As in dataset::Origin.
 
   [[nodiscard]] bool HasOnlyMeans() const {
     return std::ranges::all_of(statistics, IsAddedUp);

@@ -9,11 +9,11 @@
 #include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
+#include "dataset/date_digits.h"
 #include "dataset/roles.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
-#include "dataset/date_digits.h"
 
 namespace sluice::archive {
 namespace {
@@ -112,17 +112,18 @@ Result<bool> CheckAgainst(const Catalog& catalog, Series& series, SourceStep& st
     return Fail(Code::kConflict, "array {} is the coordinate of its axis, and has holes",
                 Quoted(series.declared.name));
   }
-  return ChecksumsOfTiles(series, step, client).and_then([&](std::vector<Checksum> tiles) -> Result<bool> {
-    if (ChecksumOfAll(tiles) == series.coordinate) {
- series.tile_checksums = std::move(tiles);
-      series.fixed_sum = now.shared ? 0 : step.fixed_sum();
-      return false;
-    }
-    if (is_fixed && dataset::MayHaveEditions(now, step.manifest().declaration)) return true;
-    return Fail(Code::kConflict, "array {} is {}, and has changed its values since step {}",
-                Quoted(series.declared.name), is_fixed ? "fixed" : "the coordinate of its axis",
-                series.since);
-  });
+  return ChecksumsOfTiles(series, step, client)
+      .and_then([&](std::vector<Checksum> tiles) -> Result<bool> {
+        if (ChecksumOfAll(tiles) == series.coordinate) {
+          series.tile_checksums = std::move(tiles);
+          series.fixed_sum = now.shared ? 0 : step.fixed_sum();
+          return false;
+        }
+        if (is_fixed && dataset::MayHaveEditions(now, step.manifest().declaration)) return true;
+        return Fail(Code::kConflict, "array {} is {}, and has changed its values since step {}",
+                    Quoted(series.declared.name), is_fixed ? "fixed" : "the coordinate of its axis",
+                    series.since);
+      });
 }
 
 // Minima and maxima need a time and a place too, and those are means. The greatest of a cell's
@@ -222,7 +223,7 @@ Status AddNewArrays(SourceStep& step, const std::vector<bool>& is_known, const C
       const Result<std::vector<Checksum>> values = ChecksumsOfTiles(series, step, client);
       if (!values) return Fail(values.error());
       series.coordinate = ChecksumOfAll(*values);
-series.tile_checksums = *values;
+      series.tile_checksums = *values;
       series.fixed_sum = spec.shared ? 0 : step.fixed_sum();
       series.is_edition = changed.contains(spec.name);
       continue;

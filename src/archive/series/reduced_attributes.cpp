@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "dataset/cell_methods.h"
 #include "archive/zarr.h"
+#include "dataset/cell_methods.h"
 #include "dataset/roles.h"
 
 namespace sluice::archive {
@@ -24,9 +24,9 @@ bool DescribesElements(const Attribute& attribute) {
 
 void AddCellMethod(std::vector<Attribute>& attributes, const std::string& axis,
                    Statistic statistic) {
-  const std::string methods =
-      dataset::WithCellMethod(TextAttribute({.attributes = attributes}, "cell_methods"), axis,
-                     fmt::format("{}{}", NameOf(statistic), IsAddedUp(statistic) ? "" : "imum"));
+  const std::string methods = dataset::WithCellMethod(
+      TextAttribute({.attributes = attributes}, "cell_methods"), axis,
+      fmt::format("{}{}", NameOf(statistic), IsAddedUp(statistic) ? "" : "imum"));
   std::erase_if(attributes, [](const Attribute& each) { return each.name == "cell_methods"; });
   attributes.push_back(Attribute::Of("cell_methods", methods));
 }

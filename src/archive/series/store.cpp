@@ -178,7 +178,8 @@ Result<SeriesStore::Additions> SeriesStore::Admit(const Arrival& arrival) {
         "what is missing holds a number from its attribute {}, which you must mask yourself",
         Quoted(catalog_.series[each].declared.name), kHiddenMarkAttribute));
   }
-  if (*marked || has_new_times || is_first || catalog_.series.size() > known || count_as_written() != as_written) {
+  if (*marked || has_new_times || is_first || catalog_.series.size() > known ||
+      count_as_written() != as_written) {
     status = catalog_.Write(folder_).and_then(
         [&] { return MakeFolders(std::span(catalog_.series).subspan(known), arrival); });
   }

@@ -1,9 +1,10 @@
 #include "archive/series/stored_once.h"
 
+#include <numeric>
+
 #include "archive/compression.h"
 #include "archive/files.h"
 #include "geometry/box.h"
-#include <numeric>
 
 namespace sluice::archive {
 namespace {

@@ -7,7 +7,8 @@
 namespace sluice::archive {
 
 // Of the step's values, as the series would store them.
-[[nodiscard]] Result<std::vector<Checksum>> ChecksumsOfTiles(const Series& series, SourceStep& step, const Client& client);
+[[nodiscard]] Result<std::vector<Checksum>> ChecksumsOfTiles(const Series& series, SourceStep& step,
+                                                             const Client& client);
 [[nodiscard]] Checksum ChecksumOfAll(std::span<const Checksum> tiles);
 // Into the variable's folder. They are on the disk when it succeeds.
 [[nodiscard]] Status SaveValues(const std::filesystem::path& archive, const Series& series,

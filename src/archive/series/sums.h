@@ -4,9 +4,10 @@
 // same steps. If the recipe skips what is missing, each element has a weight of its own.
 #pragma once
 
+#include <optional>
+
 #include "archive/series/catalog.h"
 #include "dataset/date_digits.h"
-#include <optional>
 
 namespace sluice::archive {
 

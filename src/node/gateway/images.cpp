@@ -7,13 +7,13 @@
 #include "core/recovery/lineage.h"
 #include "core/recovery/salvage.h"
 #include "core/rules/dormant_moves.h"
+#include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
+#include "core/streams/news.h"
 #include "core/streams/origin.h"
 #include "core/streams/portable.h"
-#include "core/steps/verdicts.h"
-#include "core/streams/news.h"
 
 namespace sluice::node {
 namespace {
