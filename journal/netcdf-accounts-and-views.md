@@ -39,9 +39,10 @@ The first fix was a receipt, which the layer renames when it opens the view. It 
 | Stand before `open`, and blame processes that never call netCDF | Misses a Python script that does both, and blames `head` |
 | **Stand before the calls that reach the file's end** | Chosen |
 
-A view ends with a mark, behind a hole of more than one block, so no look at its start reaches that. `read` fails if it
-returns the mark from a view, and so do `sendfile`, `copy_file_range` and a clone, on a view. That stops `cp`, `cat`,
+A view ends with a mark, behind a hole of more than one block, so no look at its start reaches that. `read` and `fread`
+fail if they return the mark from a view, and so do `sendfile`, `copy_file_range` and a clone, on a view. That stops `cp`, `cat`,
 `gzip`, `tar` and Python's `shutil`. The receipt is renamed too, for a script that ignores the failure. It is a second
 name of the view, so its count of links tells `mv` and `ln` from `rm`, which is harmless.
 
-A copy by a static program, or through `fread` or `mmap`, is seen only if nothing opened the view.
+The first version lacked `fread`, and so missed `bzip2` and `zstd`, and its hole was shorter than what `file` reads. A
+copy by a static program, or through `mmap`, is seen only if nothing opened the view.

@@ -7,6 +7,7 @@
 #include <errno.h>
 #include <linux/fs.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
@@ -46,15 +47,42 @@ static bool RefusesCopy(int file) {
   return is_view;
 }
 
+static bool MayEndView(const char* bytes, ssize_t count) {
+  return count >= kEndBytes && memcmp(bytes + count - kEndBytes, SLUICE_VIEW_END, kEndBytes) == 0;
+}
+
+static size_t Checked(FILE* file, const void* bytes, size_t size, size_t got) {
+  if (!MayEndView(bytes, (ssize_t)(size * got)) || !RefusesCopy(fileno(file))) return got;
+  file->_flags |= _IO_ERR_SEEN;
+  return 0;
+}
+
+// The C library's own reads pass `read` by.
+#undef fread_unlocked
+#define STAND_BEFORE_STREAM(name, parameters, arguments)      \
+  size_t name parameters {                                    \
+    static _Atomic(void*) known;                              \
+    __typeof__(&(name)) next = known;                         \
+    if (next == NULL) known = next = dlsym(RTLD_NEXT, #name); \
+    return Checked(file, to, size, next arguments);           \
+  }
+
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
 
 ssize_t read(int file, void* to, size_t bytes) {
   const ssize_t got = NEXT(read, file, to, bytes);
-  const bool may_end_view =
-      got >= kEndBytes && memcmp((char*)to + got - kEndBytes, SLUICE_VIEW_END, kEndBytes) == 0;
-  return may_end_view && RefusesCopy(file) ? -1 : got;
+  return MayEndView(to, got) && RefusesCopy(file) ? -1 : got;
 }
+
+// clang-format off
+STAND_BEFORE_STREAM(fread, (void* to, size_t size, size_t count, FILE* file),
+                    (to, size, count, file))
+STAND_BEFORE_STREAM(fread_unlocked, (void* to, size_t size, size_t count, FILE* file),
+                    (to, size, count, file))
+STAND_BEFORE_STREAM(__fread_chk, (void* to, size_t room, size_t size, size_t count, FILE* file),
+                    (to, room, size, count, file))
+// clang-format on
 
 int ioctl(int file, unsigned long request, ...) {
   va_list rest;

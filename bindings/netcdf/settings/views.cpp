@@ -48,12 +48,13 @@ Result<ViewFile> ReadViewFile(const fs::path& path) {
   return file ? Decode<ViewFile>(bytes) : Fail(wire::FileError("read", path, EIO));
 }
 
-// A program that looks at a file's start reads a block, which may be of many MiB.
+// A program that looks at a file's start reads a block, which may be of many MiB. `file` reads 7
+// MiB.
 Status EndView(const fs::path& path) {
   constexpr std::string_view kEnd = SLUICE_VIEW_END;
   struct stat found {};
   if (::stat(path.c_str(), &found) != 0) return Fail(wire::FileError("write", path, errno));
-  const off_t block = std::max<off_t>(found.st_blksize, 256 * kKiB);
+  const off_t block = std::max<off_t>(found.st_blksize, 4 * kMiB);
   std::error_code error;
   fs::resize_file(path, (found.st_size / block + 2) * block - kEnd.size(), error);
   if (error) return Fail(wire::FileError("write", path, error.value()));

@@ -32,6 +32,7 @@ def test_no_way_to_keep_a_views_bytes_frees_its_step(lab: Lab) -> None:
         "cp --reflink=never {file} kept",
         "cat {file} > kept",
         "gzip < {file} > kept",
+        "base64 {file} > kept",
         "tar cf kept {file}",
         "mv {file} moved",
         "ln {file} linked",
@@ -41,7 +42,7 @@ def test_no_way_to_keep_a_views_bytes_frees_its_step(lab: Lab) -> None:
         script = f"ncdump {{file}} > /dev/null; {keeps}; exit 0"
         ended = cluster.sluice("work", stream_of(), "test", "--netcdf", "--", "sh", "-c", script)
         expect(ended.code == 1 and cluster.steps(stream_of()) == [0], keeps)
-    looks = "head -c 4 {file} && ncks {file} a.nc && cdo -s info {file} && "
+    looks = "head -c 4 {file} && file {file} && ncks {file} a.nc && cdo -s info {file} && "
     looks += python % "import xarray; xarray.open_dataset(file).load()" + " && rm {file}"
     cluster.sluice("work", stream_of(), "test", "--netcdf", "--", "sh", "-c", looks).must()
     assert not cluster.steps(stream_of())
