@@ -116,5 +116,5 @@ def firsts(arrays: Iterable[NDArray[Any]]) -> list[float]:
 def in_archive(name: str = "u", store: str = "out/his.zarr") -> NDArray[Any]:
     import xarray
 
-    with xarray.open_zarr(store, decode_times=False) as dataset:  # type: ignore[no-untyped-call]
+    with xarray.open_zarr(store, decode_times=False, chunks=None) as dataset:  # type: ignore[no-untyped-call]
         return np.asarray(dataset[name].values)
