@@ -19,8 +19,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         settings_(io.Parameters()),
         host_(Host::Opening(io)) {
     // A program that reads its own stream would wait for its own exit.
+    // A Write is refused while steps are unread, and must then leave the stream as it is.
     const bool goes_on = mode == adios2::Mode::Append ||
-                         (mode != adios2::Mode::Write && settings_.stream_end == StreamEnd::kExit);
+                         (mode == adios2::Mode::Write ? HoldsUnreadSteps(host_.name(), settings_)
+                                                      : settings_.stream_end == StreamEnd::kExit);
     if (!goes_on) EndHeldStream(host_.name(), settings_);
     if (mode == adios2::Mode::Write || mode == adios2::Mode::Append) {
       writer_.emplace(host_.name(), mode == adios2::Mode::Append, host_.ranks(), settings_);

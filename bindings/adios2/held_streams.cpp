@@ -147,6 +147,19 @@ bool HoldsStream(const std::string& stream, const Settings& settings) {
   return TheHolder().holds.contains({settings.cluster_file, stream});
 }
 
+bool HoldsUnreadSteps(const std::string& stream, const Settings& settings) {
+  std::unique_lock lock(TheHolder().mutex);
+  const auto holds = TheHolder().holds.find({settings.cluster_file, stream});
+  if (holds == TheHolder().holds.end()) return false;
+  const Hold hold = holds->second.begin()->second;
+  lock.unlock();
+  const Result<wire::StreamImage> image =
+      client::ArchiveCalls(hold.client).Read({stream}, hold.patience);
+  return !image || std::ranges::any_of(image->steps, [&](const wire::StepImage& step) {
+    return step.step >= settings.first_step.value_or(0);
+  });
+}
+
 void EndHeldStream(const std::string& stream, const Settings& settings) {
   if (const auto held = TakeHold(stream, settings)) End(held.mapped());
 }

@@ -14,6 +14,8 @@ namespace sluice::adios {
 void HoldStream(const std::string& stream, const Settings& settings, Rank rank, Client client,
                 Writer writer, bool may_be_awaited);
 [[nodiscard]] bool HoldsStream(const std::string& stream, const Settings& settings);
+// Also if the cluster does not say. Only steps from the setting FirstStep on count.
+[[nodiscard]] bool HoldsUnreadSteps(const std::string& stream, const Settings& settings);
 
 // These do nothing unless this process holds the stream.
 void EndHeldStream(const std::string& stream, const Settings& settings);

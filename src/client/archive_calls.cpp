@@ -139,7 +139,7 @@ Status ArchiveCalls::Claim(const std::string& stream, const wire::ClaimGroup& cl
 Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch epoch,
                                         Rank participant) const {
   auto state = std::make_shared<WriterState>(WriterState{stream, participant, epoch});
-  state->fixed->KeepNothing();
+  state->fixed.keeps = false;
   return NeverEnded(driver_, std::move(state));
 }
 

@@ -82,7 +82,6 @@ class Convoy final : public Driver::Group, public std::enable_shared_from_this<C
                             .notice = NoticeOf(riders_[index]),
                             .valid = verdict,
                             .serial = has_place ? queued_->call.serial + 1 + index : 0,
-                            .memory = bundle_,
                             .ahead_of = next});
       };
       driver_.Begin<void>(riders_[index], timeout, make);
@@ -110,7 +109,7 @@ std::optional<Pending<void>> StartInConvoy(const std::shared_ptr<WriterHandle>& 
   const auto join = [&](const std::shared_ptr<Driver::Group>& last) {
     auto convoy = std::static_pointer_cast<Convoy>(last);
     if (!convoy || !convoy->Takes(*writer, step, timeout, *schema, pieces)) {
-      std::shared_ptr<Bundle> bundle = Bundle::Of(schema, pieces);
+      std::shared_ptr<Bundle> bundle = Bundle::Of(schema, pieces, Bundle::Memory::kBorrowed);
       convoy =
           bundle ? std::make_shared<Convoy>(*writer, step, timeout, std::move(bundle)) : nullptr;
     }

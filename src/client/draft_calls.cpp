@@ -21,6 +21,9 @@ struct DraftHandle {
 
   Status Add(std::span<const Source> given, AddOptions options) {
     const Result<DraftState::Next> next = state->Hold(given);
+    // The writer keeps fixed arrays, also those of a step that has ended.
+    if (!next && IsStepOver(next.error()))
+      return Start(Mode::kBlocking, options.timeout, {given.begin(), given.end()}).Wait();
     if (!next) {
       writer->driver->Tell([writer = writer->state, draft = state](Session& /*session*/) {
         Session::Enrol(*writer, draft);
@@ -42,6 +45,16 @@ struct DraftHandle {
     if (state->sealed()) return {};
     return StartPutCall(writer, Mode::kBlocking, timeout, DraftState::CallOf(state, {}, true))
         .Wait();
+  }
+
+  // For what its caller is about to be given.
+  Status Show(Status outcome) const {
+    if (outcome || !state->WasRefused()) return outcome;
+    writer->driver->Tell(
+        [writer = writer->state, draft = state, error = outcome.error()](Session& /*session*/) {
+          if (!draft->retired) writer->unsaved.NoteSeen(*draft->refusal, error);
+        });
+    return outcome;
   }
 
   void Drop() {
@@ -96,13 +109,13 @@ Draft Writer::Begin(Step step) const {
 
 Status Draft::Add(std::span<const Source> pieces, AddOptions options) const {
   try {
-    return handle_->Add(pieces, options);
+    return handle_->Show(handle_->Add(pieces, options));
   } catch (const std::bad_alloc&) {
     handle_->Drop();
     throw;
   }
 }
-Status Draft::Seal(Timeout timeout) const { return handle_->Seal(timeout); }
+Status Draft::Seal(Timeout timeout) const { return handle_->Show(handle_->Seal(timeout)); }
 void Draft::Drop() const { handle_->Drop(); }
 
 }  // namespace sluice

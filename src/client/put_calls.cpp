@@ -1,5 +1,7 @@
 #include "client/put_calls.h"
 
+#include "client/writing/draft.h"
+
 namespace sluice::client {
 
 Call<void>::Hooks HooksOfStartedPut(const WriterHandle& writer,
@@ -17,6 +19,7 @@ Pending<void> StartPutCall(const std::shared_ptr<WriterHandle>& writer, Mode mod
   // No seal passes a failed add, even if its caller has seen the error.
   const bool is_noted = mode != Mode::kBlocking || call.draft;
   auto notice = is_noted ? std::make_shared<UnsavedPuts::Notice>() : nullptr;
+  if (call.draft) notice->of_draft = call.draft->refusal;
   Call<void>::Hooks hooks = notice ? HooksOfStartedPut(*writer, notice) : Call<void>::Hooks();
   if (buffer > 0) {
     hooks.buffer = call.buffer = std::make_shared<PutBuffer>(buffer);

@@ -355,6 +355,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
   }
   outcome.needs_body = context.needs_body;
   outcome.to_check = context.to_check;
+  outcome.checks_repeat = context.checks_repeat;
   outcome.unaccepted = std::move(context.unaccepted);
   outcome.tenure = context.tenure;
   outcome.first_step = context.first_step;

@@ -11,7 +11,7 @@ namespace {
 // Empty unless the put may be part of a series.
 Layout PiecesOf(const Member& member) {
   if (member.seal || !member.layout || !member.layout->body || !member.shared.empty() ||
-      member.fixed_sum != 0 || !member.fixed_counts.empty() || !member.series.empty()) {
+      member.fixed || !member.series.empty()) {
     return {};
   }
   const PackedLayout& body = *member.layout->body;

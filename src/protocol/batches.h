@@ -23,10 +23,9 @@ struct Member {
   SharedValues shared{};
   Author author{};
   std::uint32_t spent_ms = 0;
-  std::uint64_t fixed_sum = 0;
+  std::optional<FixedPut> fixed{};
   // For a series: the low half of `contents` for each put but the first, in 8 bytes each.
   Bytes series{};
-  FixedCounts fixed_counts{};
   // For a series of puts against one index list, which share one table: the layout that each has
   // alone. Its own is then only a listing, which does not show them.
   std::vector<Digest> listed{};

@@ -16,7 +16,8 @@ const Commit* Combinable(const Command& command) {
   const auto* sent = std::get_if<StreamCommand>(&command);
   const auto* commit = sent != nullptr ? std::get_if<Commit>(&sent->action) : nullptr;
   if (commit == nullptr || !commit->layout || !commit->placement || commit->checked ||
-      commit->lists_lost || !commit->shared.empty() || !commit->fixed_counts.empty() ||
+      commit->lists_lost || !commit->shared.empty() ||
+      (commit->fixed && !commit->fixed->counts.empty()) ||
       commit->author != Author{commit->author.tenure}) {
     return nullptr;
   }
@@ -52,7 +53,7 @@ CombinedCommits CombineRun(std::span<Command> run) {
                              {},
                              commit.author.tenure,
                              commit.spent_ms,
-                             commit.fixed_sum});
+                             std::move(commit.fixed)});
     for (const Receipt& receipt : commit.receipts) {
       const auto [place, added] =
           places.try_emplace({receipt.node, receipt.incarnation}, places.size());
@@ -88,7 +89,7 @@ StreamCommand Separate(const CombinedCommits& combined, CombinedCommits::Put put
                 .declared = combined.declared,
                 .author = {put.tenure},
                 .spent_ms = put.spent_ms,
-                .fixed_sum = put.fixed_sum};
+                .fixed = std::move(put.fixed)};
   commit.receipts.reserve(put.receipts.size());
   for (const std::uint32_t place : put.receipts) {
     if (place < combined.receipts.size()) commit.receipts.push_back(combined.receipts[place]);

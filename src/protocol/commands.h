@@ -105,7 +105,8 @@ struct Outcome {
   LogIndex rank_taken_at = 0;            // When an open last fenced a writer that had not ended.
   std::uint64_t gaps_told = 0;           // For a Resume: the stream's count of them.
   std::vector<Unaccepted> unaccepted{};  // For a CommitBatch, in order.
-  std::vector<Step> read{};  // For a Resume or a Release: see core/streams/read_marks.h.
+  std::vector<Step> read{};    // For a Resume or a Release: see core/streams/read_marks.h.
+  bool checks_repeat = false;  // With `to_check`: the step has the commit's put already.
 };
 
 }  // namespace sluice::core

@@ -41,9 +41,8 @@ struct Commit {
   SharedValues shared{};
   bool lists_lost = false;  // That check lacked some lists, so it holds for this step alone.
   Author author{};
-  std::uint32_t spent_ms = 0;   // By the put so far, for the history of steps.
-  std::uint64_t fixed_sum = 0;  // A hash of what it has of fixed arrays. Those of all puts add up.
-  FixedCounts fixed_counts{};
+  std::uint32_t spent_ms = 0;  // By the put so far, for the history of steps.
+  std::optional<FixedPut> fixed{};
 };
 
 // A gateway's commits to one step, with what they have in common said once. It stands for those
@@ -58,7 +57,7 @@ struct CombinedCommits {
     std::vector<std::uint32_t> receipts{};  // Places in the common list.
     Tenure tenure = 0;
     std::uint32_t spent_ms = 0;
-    std::uint64_t fixed_sum = 0;
+    std::optional<FixedPut> fixed{};
   };
   std::string stream;
   Epoch epoch = 0;

@@ -70,7 +70,30 @@ struct FixedCount {
     return *this = {cells + more.cells, values + more.values};
   }
 };
-// By the arrays' numbers. Only the first complete step of an attempt needs them.
+// By the arrays' numbers. From kFirstBand on they are of all arrays together, by bands: the cells
+// of a coarse net that is laid over each. Only the first complete step of an attempt needs them.
 using FixedCounts = std::map<std::uint32_t, FixedCount>;
+inline constexpr std::uint32_t kFirstBand = kMaxArrays;
+inline constexpr std::uint32_t kBands = 64;
+
+// Of some pieces of fixed arrays that are not shared. It does not depend on how they are cut.
+struct FixedSum {
+  std::uint64_t hash = 0;
+  std::uint64_t cells = 0;
+  bool operator==(const FixedSum&) const = default;
+  FixedSum& operator+=(const FixedSum& more) {
+    return *this = {hash + more.hash, cells + more.cells};
+  }
+};
+
+// What a put says of the fixed arrays, which the ledger cannot see. See core/steps/fixed_arrays.h.
+struct FixedPut {
+  FixedSum sum{};
+  bool alone = false;         // It has pieces of no other array.
+  std::uint64_t earlier = 0;  // For a seal: the hash of what its rank's other puts must have.
+  FixedCounts counts{};
+  // For a seal: what the writer's part has lost since its first step. A gain wraps around.
+  FixedCounts given_up{};
+};
 
 }  // namespace sluice::core

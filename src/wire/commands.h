@@ -47,8 +47,7 @@ struct Commit {
   bool lists_lost = false;
   core::Author author{};
   std::uint32_t spent_ms = 0;
-  std::uint64_t fixed_sum = 0;
-  core::FixedCounts fixed_counts{};
+  std::optional<core::FixedPut> fixed{};
 };
 struct CommitBatch {
   Step step = 0;
@@ -284,6 +283,7 @@ struct Outcome {
   std::uint64_t gaps_told = 0;
   std::vector<core::Unaccepted> unaccepted{};
   std::vector<Step> read{};
+  bool checks_repeat = false;
 };
 
 }  // namespace sluice::wire

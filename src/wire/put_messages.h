@@ -1,8 +1,10 @@
 // What a producer asks of its gateway, besides commands.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/plan.h"
 #include "wire/commands.h"
@@ -18,8 +20,7 @@ struct Parcel {
   core::SharedValues shared{};
   std::uint32_t spent_ms = 0;  // By the put so far.
   NodeId reader_at = kNoNode;  // As an earlier Grant said.
-  std::uint64_t fixed_sum = 0;
-  core::FixedCounts fixed_counts{};
+  std::optional<core::FixedPut> fixed{};
 };
 
 // Enough of a put to tell whether it needs room.
@@ -40,8 +41,20 @@ struct Begin {
   core::Author author{};
   bool unrefused = false;  // No try of the put has yet found the nodes full.
   bool seals = false;
-  bool asks_if_sealed = false;  // For Grant::sealed_without, which takes a search.
+  // It asks for Grant::rank_puts, if the step has fixed arrays and was declared by this entry.
+  LogIndex lists_if_declared_by = 0;
+  bool only_fixed = false;              // As FixedPut::alone.
+  std::vector<std::uint32_t> shared{};  // The arrays of its shared values, if it has no outline.
 };
+
+// What a step has of one rank. Each put goes by the low half of the digest of its layout.
+struct RankPuts {
+  bool sealed = false;
+  std::vector<std::uint64_t> layouts{};  // Ascending.
+  // Of those that have pieces of fixed arrays. Empty if the ledger does not know which do.
+  std::optional<std::map<std::uint64_t, core::FixedSum>> fixed{};
+};
+
 struct Grant {
   bool needs_body = false;  // As in Outcome.
   // The put can add nothing. Only a repeat can succeed, so no bytes need be sent.
@@ -61,8 +74,9 @@ struct Grant {
   // Memory is short. See core/windows/thrift.h.
   bool cut_finely = false;
   bool use_shunned = false;
-  bool counted_fixed = false;     // The attempt's commits need no more `fixed_counts`.
-  bool sealed_without = false;    // The rank has sealed the step, and had no put of that outline.
+  bool counted_fixed = false;  // The attempt's commits need no more FixedCounts.
+  // If it was asked for, and the rank has put or sealed. Nothing is granted with it.
+  std::optional<RankPuts> rank_puts{};
   std::uint64_t fingerprint = 0;  // The step's, or 0 if that is not known.
 };
 

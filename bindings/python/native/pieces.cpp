@@ -127,11 +127,10 @@ py::memoryview ViewOf(py::handle data, P& piece) {
       Raise({Code::kInvalidArgument,
              fmt::format("the mask of '{}' would be lost: put its .filled(value)", array)});
     }
-    if (HoldsTexts(*PyMemoryView_GET_BUFFER(view.ptr()))) {
-      return {Call(Import("sluice._element_types", "as_letters"), py::make_tuple(values))};
-    }
     piece.dims = DimsOf(data, PyMemoryView_GET_BUFFER(view.ptr())->ndim, array);
-    return view;
+    if (!HoldsTexts(*PyMemoryView_GET_BUFFER(view.ptr()))) return view;
+    if (!piece.dims.empty()) piece.dims.emplace_back();  // The letters' axis has no name.
+    return {Call(Import("sluice._element_types", "as_letters"), py::make_tuple(values))};
   } else {
     if (!has_memory) RaiseWrongType(fmt::format("the memory for '{}'", array), "an array", data);
     py::memoryview view = MemoryOf(data, array);

@@ -3,22 +3,41 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from . import _native
 from ._model import Declaration
-from .errors import InvalidArgumentError
+from .errors import CancelledError, InvalidArgumentError, RetryableError
 
 _MOST_OPEN_STEPS = 1024
 _MOST_SEALED_STEPS = 8  # Their seals may be repeated.
 
 
 @dataclass
-class _Step:
+class Note:
+    """What one put that does not seal has brought, or all adds of one draft."""
+
     offered: dict[str, Any] = field(default_factory=dict)  # By its Datasets.
     given: set[str] = field(default_factory=set)  # The arrays that the program has put itself.
+    counts: bool = True  # Until the put is refused, or the draft ends.
+    is_in_step: bool = False
+    is_of_draft: bool = False
+
+    def withdraw(self) -> None:
+        self.counts = False
+
+    def withdraw_if_refused(self, error: BaseException) -> None:
+        """After any other error the put may have taken effect, and is to be repeated."""
+        if isinstance(error, Exception) and not isinstance(error, RetryableError | CancelledError):
+            self.withdraw()
+
+
+@dataclass
+class _Step:
+    notes: list[Note] = field(default_factory=list)
+    copies: dict[str, Any] = field(default_factory=dict)
     is_sealed: bool = False
 
 
@@ -29,13 +48,34 @@ class Coordinates:
         self._in_parts: dict[int, _Step] = {}
         self._lock = threading.RLock()
 
-    def note(self, step: int, offered: dict[str, Any], given: Sequence[_native.Piece]) -> None:
+    def for_draft(self, step: int) -> Note:
+        """It takes the place of the step's earlier one, also if that was never dropped."""
+        with self._lock:
+            known = self._in_parts.get(step) if isinstance(step, Hashable) else None
+            if known:
+                known.notes = [note for note in known.notes if not note.is_of_draft]
+        return Note(is_of_draft=True)
+
+    def note(
+        self, step: int, note: Note, offered: dict[str, Any], given: Sequence[_native.Piece]
+    ) -> None:
         """For a put that does not seal."""
         with self._lock:
             known = self._in_parts.get(step) or self._begin(step)
-            known.offered |= {name: values.copy() for name, values in offered.items()}
-            known.given |= _names(given)
-            known.is_sealed = False
+            for name, values in offered.items():
+                note.offered[name] = self._copy(known, name, values)
+            note.given |= _names(given)
+            if not note.is_in_step:
+                known.notes.append(note)
+            note.is_in_step, known.is_sealed = True, False
+
+    @staticmethod
+    def _copy(known: _Step, name: str, values: Any) -> Any:
+        """Each of a step's many Datasets may offer the same coordinate."""
+        last = known.copies.get(name)
+        if last is None or last.dtype != values.dtype or not last.equals(values):
+            known.copies[name] = values.copy()
+        return known.copies[name]
 
     def _begin(self, step: int) -> _Step:
         known = self._in_parts[step] = _Step()
@@ -53,8 +93,12 @@ class Coordinates:
     ) -> list[_native.Piece]:
         known = self._in_parts.get(step, _Step())
         known.is_sealed = True
-        offered = known.offered | offered
-        if not offered or not (lacking := offered.keys() - known.given - _names(given)):
+        earlier = (note.offered for note in known.notes if note.offered and note.counts)
+        offered = {name: each[name] for each in (*earlier, offered) for name in each}
+        if not offered:
+            return []
+        saved = (note.given for note in known.notes if note.counts)
+        if not (lacking := offered.keys() - _names(given).union(*saved)):
             return []
         declaration = declared()
         names = [array.name for array in declaration.arrays if array.name in lacking]

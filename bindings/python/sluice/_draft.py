@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from . import _native
+from ._coordinates import Note
 from ._handle import Handle
 from ._lists import Start
 from ._model import DEFAULT_TIMEOUT, Sources, flatten, whole_bytes
@@ -20,12 +21,15 @@ class Draft:
     A `with` block seals it only if it ends normally. A draft that is dropped never seals.
     """
 
-    def __init__(self, handle: Handle[_native.Draft], gather: Gather, plain: bool) -> None:
+    def __init__(
+        self, handle: Handle[_native.Draft], gather: Gather, plain: bool, note: Note
+    ) -> None:
         """If it is `plain`, then `gather` has nothing to add to a list of pieces, or to note."""
         self._plain = plain
         self._handle = handle
         self._gather = gather
         self._is_sealed = False
+        self._note = note
 
     def __repr__(self) -> str:
         return f"<sluice {self._handle.description}>"
@@ -77,6 +81,8 @@ class Draft:
 
     def drop(self) -> None:
         """Gives up whatever is not saved yet."""
+        if not self._is_sealed:
+            self._note.withdraw()
         with suppress(InvalidArgumentError):  # It has been dropped, or is the parent process's.
             self._handle.get().drop()
         self._handle.drop()

@@ -127,7 +127,7 @@ class Step(Mapping[str, Variable]):
     ) -> dict[str, Statistics]:
         """As `Variable.statistics`, of all but complex arrays, those named, or a box of each."""
         boxes = arrays if isinstance(arrays, Mapping) else {}
-        named = [each for each in self._named(arrays) if arrays or each.dtype.kind != "c"]
+        named = [each for each in self._named(arrays) if arrays or each.dtype.kind not in "cS"]
         found = statistics_of(self._access, [(each, boxes.get(each.name, ...)) for each in named])
         return {array.name: each for array, each in zip(named, found, strict=True)}
 

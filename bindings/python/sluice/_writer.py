@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Sequence
 
 from . import _native
-from ._coordinates import Coordinates, coordinates_of
+from ._coordinates import Coordinates, Note, coordinates_of
 from ._draft import Draft
 from ._handle import Handle
 from ._lists import Start
@@ -36,7 +36,8 @@ class _Unset(enum.Enum):
 class PendingPut(_native.PendingPut):
     """A put in the background. It keeps its arrays alive; leave them unchanged until it is done."""
 
-    __slots__ = ("__weakref__",)
+    __slots__ = ("__weakref__", "_note")
+    _note: Note | None
 
     def retry(self, *, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """As `wait`, but a put that has failed is made again from its `buffer`."""
@@ -49,6 +50,15 @@ class PendingPut(_native.PendingPut):
         except SluiceError:
             return True
         return False
+
+    def _withdraw_if_refused(self) -> None:
+        """Until the program has been told of a refusal, that holds back the seal."""
+        try:
+            if self._note and self._is_reported() and self._is_open():
+                self._peek()
+        except SluiceError as error:
+            if self._note:
+                self._note.withdraw_if_refused(error)
 
 
 class Writer:
@@ -104,10 +114,15 @@ class Writer:
         step follow. After an error the put may still take effect, whole; repeating it is safe.
         """
         self._collect(block=False)
-        declared, edition, sources = self._arguments(
+        declared, edition, sources, note = self._arguments(
             step, pieces, declaration, start, seal, timeout
         )
-        self._handle.get().put(step, declared, edition, sources, seal, timeout)
+        try:
+            self._handle.get().put(step, declared, edition, sources, seal, timeout)
+        except BaseException as error:
+            if note:
+                note.withdraw_if_refused(error)
+            raise
 
     def start_put(
         self,
@@ -128,12 +143,18 @@ class Writer:
         CancelledError, whose cause is this put's error.
         """
         self._collect(block=False)
-        declared, edition, sources = self._arguments(
+        room = 0 if buffer is None else whole_bytes(buffer)
+        declared, edition, sources, note = self._arguments(
             step, pieces, declaration, start, seal, timeout
         )
-        room = 0 if buffer is None else whole_bytes(buffer)
-        native = self._handle.get()
-        put = native.start_put(step, declared, edition, sources, seal, timeout, room, PendingPut)
+        try:
+            begin = self._handle.get().start_put
+            put = begin(step, declared, edition, sources, seal, timeout, room, PendingPut)
+        except BaseException:
+            if note:
+                note.withdraw()
+            raise
+        put._note = note
         self._pending.append(put)
         if room:
             self._buffered.add(put)
@@ -146,14 +167,15 @@ class Writer:
         """
         self._collect(block=False)
         native = self._handle.get().begin(step, _optional(declaration))
+        note = self._coordinates.for_draft(step)
 
         def gather(
             pieces: Sources, start: Start | None, seal: bool, timeout: float | None
         ) -> Sequence[_native.Piece]:
-            return self._sources(step, pieces, declaration, start, seal, timeout)
+            return self._sources(step, pieces, declaration, start, None if seal else note, timeout)
 
         plain = not self._may_be_alone(declaration)
-        draft = Draft(Handle(native, f"the draft of step {step}"), gather, plain)
+        draft = Draft(Handle(native, f"the draft of step {step}"), gather, plain, note)
         self._drafts.add(draft)
         return draft
 
@@ -182,12 +204,14 @@ class Writer:
         start: Start | None,
         seal: bool,
         timeout: float | None,
-    ) -> tuple[_native.Declaration | None, int, Sequence[_native.Piece]]:
+    ) -> tuple[_native.Declaration | None, int, Sequence[_native.Piece], Note | None]:
         if type(declaration) is Declaration and declaration.participants > 1:
-            return declaration._compiled, declaration._edition, flatten(pieces, start)
+            return declaration._compiled, declaration._edition, flatten(pieces, start), None
         declared = _optional(declaration)
         edition = 0 if declaration is None else declaration._edition
-        return declared, edition, self._sources(step, pieces, declaration, start, seal, timeout)
+        note = None if seal else Note()
+        sources = self._sources(step, pieces, declaration, start, note, timeout)
+        return declared, edition, sources, note
 
     def _sources(
         self,
@@ -195,9 +219,10 @@ class Writer:
         pieces: Sources,
         declaration: Declaration | None,
         start: Start | None,
-        seal: bool,
+        note: Note | None,
         timeout: float | None,
     ) -> Sequence[_native.Piece]:
+        """A call that has no `note` seals."""
         sources = flatten(pieces, start)
         if not self._may_be_alone(declaration):
             return sources
@@ -205,9 +230,11 @@ class Writer:
             return sources
         step = operator.index(step)
         offered = coordinates_of(pieces) if start is None else {}
-        if not seal:
-            self._coordinates.note(step, offered, sources)
+        if note:
+            self._coordinates.note(step, note, offered, sources)
             return sources
+        for put in list(self._pending):
+            put._withdraw_if_refused()
 
         def declared() -> Declaration:
             native = self._handle.get()
@@ -252,6 +279,7 @@ class Writer:
                 except SluiceError as error:
                     # A handler would take its code for the present call's, and repeat or skip that.
                     raise CancelledError(f"an earlier start_put failed: {error}") from error
+                put._withdraw_if_refused()
                 if self._pending and self._pending[0] is put:
                     self._pending.popleft()
 

@@ -54,8 +54,14 @@ Status AddTable(TableHead head, const std::vector<Part>& lists, std::vector<Dige
   return {};
 }
 
-Status AddListed(const Schema& schema, Rank participant, std::span<const Numbered<Source>> pieces,
-                 PutContents& contents) {
+void NoteSources(const Schema& schema, const std::vector<Source>& all,
+                 std::span<const Numbered<Source>> added, PutContents& contents) {
+  if (!schema.has_fixed()) return;
+  for (const Numbered<Source>& each : added) contents.sources.push_back(each.piece - all.data());
+}
+
+Status AddListed(const Schema& schema, Rank participant, const std::vector<Source>& all,
+                 std::span<const Numbered<Source>> pieces, PutContents& contents) {
   const std::vector<ArraySpec>& arrays = schema.declaration().arrays;
   const auto key_of = [&](const Numbered<Source>& each) {
     const Digest& list = each.piece->list.sorted().name;
@@ -77,6 +83,7 @@ Status AddListed(const Schema& schema, Rank participant, std::span<const Numbere
     head.entries.push_back({ArraysOf(group), number->second, first.axis, list.axes, first.box});
     head.entries.back().box.count[first.axis] = list.indices.size();
     AddArrays(group, arrays, contents.parts);
+    NoteSources(schema, all, group, contents);
   }
   return AddTable(std::move(head), lists, std::move(names), first_part, contents);
 }
@@ -116,8 +123,11 @@ Result<PutContents> ContentsOf(const Schema& schema, Rank participant,
     core::Append(contents.layout, number, SizeOf(array.dtype), piece->box);
     contents.parts.push_back(StoredPart(*piece, array));
   }
+  NoteSources(schema, pieces, *checked, contents);
   if (listed.empty()) return contents;
-  return AddListed(schema, participant, listed, contents).map([&] { return std::move(contents); });
+  return AddListed(schema, participant, pieces, listed, contents).map([&] {
+    return std::move(contents);
+  });
 }
 
 Result<PutContents> JoinListed(const Schema& schema, const Digest& list,

@@ -23,6 +23,8 @@ struct PutContents {
   std::size_t table_parts = 0;               // They are the last.
   core::Named<core::PackedLayout> packed{};  // Of `layout`, once the put has been checked.
   bool may_overlap = false;  // An array has a piece with a list, and some other piece.
+  // If the step has fixed arrays: for each part before the table, the place of its piece.
+  std::vector<std::uint32_t> sources{};
 
   [[nodiscard]] Bytes Table() const;
   // Fails if the bytes that were gathered since the last call must not be committed.

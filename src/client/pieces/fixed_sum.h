@@ -8,13 +8,14 @@
 
 namespace sluice::client {
 
-struct FixedSum {
+struct FixedTally {
   std::uint64_t hash = 0;
   core::FixedCount count{};
+  core::FixedCounts bands{};
 };
 
 // Of what is stored of a checked piece that is not empty. The ledger keeps such sums, so this never
 // changes.
-[[nodiscard]] FixedSum FixedSumOf(const Source& piece, const ArraySpec& array);
+[[nodiscard]] FixedTally TallyOf(const Source& piece, const ArraySpec& array);
 
 }  // namespace sluice::client

@@ -11,7 +11,7 @@
 
 #include "client/pieces/pieces.h"
 #include "client/states/cut_short_put.h"
-#include "client/states/fixed_pieces.h"
+#include "client/states/fixed_steps.h"
 #include "client/states/known_reads.h"
 #include "client/states/past_plans.h"
 #include "client/states/past_put.h"
@@ -78,7 +78,10 @@ struct WriterState {
   bool packing_pays = false;
   // Its calls run in order, so each is spared while one of them moves.
   std::shared_ptr<transfer::Errand> errand = std::make_shared<transfer::Errand>(stream);
-  std::shared_ptr<FixedPieces> fixed = std::make_shared<FixedPieces>();
+  FixedState fixed{};
+  // The highest step that it has put, and a later one whose puts have all failed.
+  std::optional<Step> highest_put{};
+  std::optional<std::pair<Step, std::shared_ptr<const Schema>>> unmade{};
 
   [[nodiscard]] core::Author author(bool lease_dropped = false) const {
     if (tenure != 0 && !lease_dropped) return {tenure};
@@ -222,6 +225,23 @@ struct Joinable {
   std::uint32_t array = 0;
 };
 
+// What a call has of the fixed arrays. writing/cutting.h has its rules.
+struct FixedLoad {
+  // Its pieces of the other arrays, and contents that they are the first pieces of.
+  struct Own {
+    std::vector<Source> pieces;
+    PastPut::Contents contents;
+  };
+
+  std::shared_ptr<Gift> gift{};
+  std::uint64_t cut_at = 0;  // The FixedState's version.
+  FixedCut cut{};            // The call's pieces are these, its own first.
+  CutPlan::Debt debt = CutPlan::Debt::kAsBefore;
+  FixedGroup shared{};  // Those that the writer has added to its shared values.
+  std::optional<core::FixedPut> told{};
+  std::shared_ptr<const Own> own{};  // Once it has been cut anew.
+};
+
 struct PutCall {
   Step step = 0;
   std::shared_ptr<const Schema> schema;  // Null if somebody else declares the step.
@@ -239,25 +259,21 @@ struct PutCall {
   CopiesOfPieces copies{};
   std::optional<Instant> refused_since{};  // By full nodes, though its step had room.
   const Tries* tries = nullptr;            // Once it runs.
-  // Set once the schema is known, if that has fixed arrays.
-  std::shared_ptr<const FixedPieces::Load> fixed{};
-  std::uint64_t serial = 0;  // Ascends along a line of puts.
+  std::optional<FixedLoad> fixed{};        // Once the schema is known, if that has fixed arrays.
+  std::uint64_t arrival = UINT64_MAX;      // Ascends with the writer's calls.
+  std::uint64_t serial = 0;                // Ascends along a line of puts.
   std::shared_ptr<DraftState> draft{};
   bool saved = false;                      // By a batch, or as a draft's add.
   bool alone = false;                      // It joins no more batches.
-  bool only_repeats = false;               // It fails unless the step has it already.
-  bool asks_if_sealed = false;             // See wire::Begin.
+  bool settled = false;                    // As saved. See writing/settling.h.
   std::shared_ptr<const Bundle> bundle{};  // If it stands for the puts of one.
   std::shared_ptr<const void> memory{};    // Of its bytes, if they are a copy.
   // For a put that was in a bundle: its place in the writer's queue. It has its serial already.
   std::optional<std::list<Queued>::iterator> ahead_of{};
   std::optional<Joinable> joinable{};
 
-  // For a commit, or whatever will become one.
-  void TellOfFixed(auto& commit) const {
-    if (!fixed) return;
-    commit.fixed_sum = fixed->totals.sum;
-    commit.fixed_counts = fixed->totals.counts;
+  [[nodiscard]] std::optional<core::FixedPut> told_of_fixed() const {
+    return fixed ? fixed->told : std::nullopt;
   }
 };
 

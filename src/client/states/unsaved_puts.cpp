@@ -31,11 +31,6 @@ void AddUncovered(const Box& box, const std::vector<Box>& covers, std::vector<Bo
 
 auto CornersOf(const Box& box) { return std::tie(box.start, box.count); }
 
-// No seal can then leave a hole, so it may as well be told the same.
-bool IsStepOver(const Error& error) {
-  return error.code == Code::kAborted || error.code == Code::kAlreadyFreed;
-}
-
 // No one piece is at fault, so the error holds for their cells however those are cut.
 bool HoldsForEveryCell(const Error& error) {
   return error.code == Code::kDataLost || error.code == Code::kRewound ||
@@ -46,6 +41,10 @@ bool HoldsForEveryCell(const Error& error) {
 
 bool IsRefusalForGood(const Error& error) {
   return !IsRetryable(error.code) && error.code != Code::kCancelled && error.code != Code::kSystem;
+}
+
+bool IsStepOver(const Error& error) {
+  return error.code == Code::kAborted || error.code == Code::kAlreadyFreed;
 }
 
 UnsavedPuts::Call::Call(UnsavedPuts& unsaved, Step step, const std::vector<Source>& pieces,
@@ -68,6 +67,9 @@ Status UnsavedPuts::Call::Begin(const std::vector<Source>& pieces, bool seals, R
   if (first != end && !notice_) places_ = PlacesOf(pieces);
   const auto would_be_hole = [this](const auto& entry) {
     const Failure& failure = entry.second;
+    const std::shared_ptr<Notice>& of_draft = failure.notice->of_draft;
+    if (of_draft && serial_ >= of_draft->first_put_after && notice_ && notice_->of_draft)
+      return false;
     return serial_ < failure.notice->first_put_after &&
            !Without(failure.places, Decoded(places_)).empty();
   };
@@ -108,9 +110,12 @@ void UnsavedPuts::NoteSaved(Step step, ByteView places) {
   if (HasFailures(step)) Forget(step, Decoded(places));
 }
 
-void UnsavedPuts::NoteFailed(Step step, ByteView places, bool is_of_many) {
-  if (!places.empty())
-    failures_.emplace(step, Failure{Decoded(places), std::make_shared<Notice>(), is_of_many});
+void UnsavedPuts::NoteFailed(Step step, ByteView places, bool is_of_many,
+                             std::shared_ptr<Notice> of_draft) {
+  if (places.empty()) return;
+  const auto notice = std::make_shared<Notice>();
+  notice->of_draft = std::move(of_draft);
+  failures_.emplace(step, Failure{Decoded(places), notice, is_of_many});
 }
 
 void UnsavedPuts::ForgetRepeated(Step step, const Places& places) {

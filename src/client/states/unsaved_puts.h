@@ -13,6 +13,8 @@ namespace sluice::client {
 
 // The put has had no effect, and a repeat would have none.
 [[nodiscard]] bool IsRefusalForGood(const Error& error);
+// No seal can then leave a hole in it.
+[[nodiscard]] bool IsStepOver(const Error& error);
 
 class UnsavedPuts {
  public:
@@ -22,6 +24,8 @@ class UnsavedPuts {
     std::atomic<bool> awaited =
         false;  // Its caller has waited for it, or asked whether it is done.
     std::shared_ptr<Notice> of_bundle{};
+    // Its caller may see the draft's refusal instead, after which a later draft may seal.
+    std::shared_ptr<Notice> of_draft{};
   };
 
   // Lasts as long as a put does. Unless it is told that the put was saved, that has failed.
@@ -37,6 +41,7 @@ class UnsavedPuts {
     // Once the writer's earlier puts of the step have ended.
     [[nodiscard]] Status Begin(const std::vector<Source>& pieces, bool seals, Rank participant);
     void End(const Status& outcome);
+    [[nodiscard]] std::uint64_t serial() const { return serial_; }
 
    private:
     UnsavedPuts& unsaved_;
@@ -50,7 +55,7 @@ class UnsavedPuts {
   [[nodiscard]] static Bytes PlacesOf(const std::vector<Source>& pieces);
   void NoteSaved(Step step, ByteView places);
   // With `is_of_many`, each piece was a put of its own.
-  void NoteFailed(Step step, ByteView places, bool is_of_many);
+  void NoteFailed(Step step, ByteView places, bool is_of_many, std::shared_ptr<Notice> of_draft);
 
   [[nodiscard]] bool HasFailures(Step step) const { return failures_.contains(step); }
   // The put's caller has been given its error.

@@ -95,7 +95,7 @@ Batch::Batch(std::span<PutCall* const> calls, Rank participant, const core::Auth
                         .author = author,
                         .spent_ms = static_cast<std::uint32_t>(
                             call->seal && call->tries ? call->tries->Spent().count() : 0)};
-    call->TellOfFixed(member);
+    member.fixed = call->told_of_fixed();
     if (!own.empty()) {
       member.layout = contents.packed;
       member.contents = transfer::Fragment(own).DigestAt(0);
@@ -143,9 +143,9 @@ std::uint64_t Batch::AddBundle(const PutCall& call, const core::Member& blank,
     member.start = start;
     core::Layout layout;
     for (; put != order.end() && core::MayFollow(layout, (*put)->array); ++put) {
-      const ByteView bytes = call.bundle->BytesOf(**put);
-      std::ranges::copy(bytes, bytes_.data() + start);
-      const Digest contents = transfer::Fragment(bytes).DigestAt(0);
+      const ByteSpan bytes = ByteSpan(bytes_).subspan(start, (*put)->bytes);
+      call.bundle->CopyOut(**put, bytes);
+      const Digest contents = transfer::Fragment(ByteView(bytes)).DigestAt(0);
       layout.empty() ? void(member.contents = contents) : member.Extend(contents);
       core::Append(layout, (*put)->array, SizeOf((*put)->grid.dtype), (*put)->box);
       start = AddPart(bytes.size(), (*put)->grid, start);

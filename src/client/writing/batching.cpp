@@ -1,12 +1,14 @@
 // A put whose step has room takes along the small ones that wait behind it. See batch.h.
 #include <algorithm>
+#include <ranges>
 
 #include "client/writing/batch.h"
 #include "client/writing/bundle.h"
 #include "client/writing/contents.h"
+#include "client/writing/cutting.h"
 #include "client/writing/draft.h"
-#include "client/writing/fixed_order.h"
 #include "client/writing/put_buffer.h"
+#include "client/writing/settling.h"
 #include "client/writing/writing.h"
 #include "io/timeline.h"
 
@@ -15,10 +17,10 @@ namespace {
 
 // So that its command stays far below any limit on requests.
 constexpr std::size_t kMostPatches = kMostInBatch;
+constexpr std::uint64_t kMostSharedBytes = 256 * kKiB;
 
 // Gives the call its contents, unless it has to see to that itself.
-bool Prepare(const WriterState& writer, PutCall& call,
-             const std::shared_ptr<const Schema>& schema) {
+bool GiveContents(WriterState& writer, PutCall& call, const std::shared_ptr<const Schema>& schema) {
   if (call.alone || !call.valid || (call.schema && call.schema->digest() != schema->digest()))
     return false;
   if (call.buffer && !call.buffer->filled()) return false;
@@ -27,11 +29,16 @@ bool Prepare(const WriterState& writer, PutCall& call,
   if (!AreSmall(call.pieces)) return false;
   call.schema = schema;
   Result<PutContents> contents =
-      LoadFixed(writer, call).and_then([&] { return ArrangePut(call, writer.participant); });
+      CutFirst(writer, call).and_then([&] { return ArrangePut(call, writer.participant); });
   if (!contents) call.valid = Fail(std::move(contents.error()));
   if (!contents || contents->may_overlap) return false;
   call.contents = std::make_shared<const PutContents>(*std::move(contents));
   return true;
+}
+
+bool Prepare(WriterState& writer, PutCall& call, const std::shared_ptr<const Schema>& schema) {
+  return GiveContents(writer, call, schema) && !MayBeCutOtherwise(writer, call) &&
+         CheckNoneOmitted(writer, call) && CheckBuffers(writer, call) && CutAgain(writer, call);
 }
 
 // Otherwise the seal goes after the batch, and is judged then.
@@ -41,18 +48,19 @@ bool IsClearToSeal(const WriterState& writer, const PutCall& call) {
 }
 
 // Those at the head of the line that can leave together.
-std::vector<PutCall*> Choose(const WriterState& writer, std::vector<PutCall*> line) {
+std::vector<PutCall*> Choose(WriterState& writer, std::vector<PutCall*> line) {
   const std::shared_ptr<const Schema> schema = line.front()->schema;
   std::uint64_t bytes = 0;
   std::size_t patches = 0;
   std::size_t count = 0;
-  bool in_doubt = false;
+  std::uint64_t shared_bytes = 0;
   for (PutCall* const call : line) {
     // A blocking put notes what it repeats only as it begins.
     const bool may_repeat = !call->notice && call->tries && writer.unsaved.HasFailures(call->step);
     if (may_repeat || (call->seal && !IsClearToSeal(writer, *call))) break;
-    if ((call->seal && in_doubt) || !Prepare(writer, *call, schema)) break;
-    in_doubt = in_doubt || MayChangeSeals(*call);
+    if (!Prepare(writer, *call, schema)) break;
+    for (const Bytes& value : std::views::values(call->shared)) shared_bytes += value.size();
+    if (shared_bytes > kMostSharedBytes) break;
     const std::uint64_t own = BytesInBatch(*call);
     bytes += own;
     patches += call->bundle ? call->bundle->size() : call->contents->layout.size();
@@ -98,7 +106,7 @@ void NoteOffered(const WriterState& writer, PutCall& call, const core::Member& m
   offer.contents = member.contents;
   offer.declared = call.schema->digest().low;
   offer.shared = member.shared;
-  call.TellOfFixed(offer);
+  offer.fixed = call.told_of_fixed();
   offer.author = writer.author();
 }
 
@@ -117,8 +125,6 @@ Steps<void> Writing::PutBundle(Tries& tries, WriterPtr writer,
     const Status saved = co_await Save(tries, *writer, turn, call);
     if (!saved) co_return saved;
   }
-  if (writer->unsaved.HasFailures(call.step))
-    writer->unsaved.NoteSaved(call.step, call.bundle->Places());
   io::Span("put/bundle").End();
   co_return Status();
 }
@@ -175,6 +181,9 @@ Steps<void> Writing::TryBatch(Tries& tries, WriterState& writer, const Turn& tur
     io::Span("put/batch").End();
     writer.batch_bytes = limit;
     NoteOutcomes(calls, *answer, has_bytes);
+    for (PutCall* const call : calls) {
+      if (call != nullptr && call->saved) Settle(writer, *call, {});
+    }
     turn.WakeSaved();
   }
   leader.alone = !leader.saved;

@@ -8,9 +8,9 @@
 namespace sluice::client {
 
 std::shared_ptr<Bundle> Bundle::Of(std::shared_ptr<const Schema> schema,
-                                   std::span<const Source> pieces) {
+                                   std::span<const Source> pieces, Memory memory) {
   if (pieces.size() != 1 || pieces[0].list) return nullptr;
-  auto bundle = std::make_shared<Bundle>(std::move(schema));
+  auto bundle = std::make_shared<Bundle>(std::move(schema), memory);
   return bundle->Take(pieces) ? bundle : nullptr;
 }
 
@@ -28,18 +28,37 @@ bool Bundle::Take(std::span<const Source> pieces) {
     return false;
   }
   const transfer::PutJob::Part part = StoredPart(piece, array);
-  Put put{*number, bytes_.size(), bytes, part.grid, piece.box};
+  Put put{*number, this->bytes(), bytes, part.grid, piece.box};
   if (puts_.size() == puts_.capacity()) puts_.reserve(std::max<std::size_t>(4 * puts_.size(), 8));
-  bytes_.resize(put.offset + bytes);
-  part.Gather(0, ByteSpan(bytes_).last(bytes));
+  if (memory_ == Memory::kCopied) {
+    bytes_.resize(put.offset + bytes);
+    part.Gather(0, ByteSpan(bytes_).last(bytes));
+  } else {
+    if (piece.may_change) return false;
+    put.data = piece.data;
+    if (part.pattern.run_bytes != bytes) put.strides = piece.strides;
+  }
   puts_.push_back(std::move(put));
   return true;
+}
+
+const std::byte* Bundle::DataOf(const Put& put) const {
+  return memory_ == Memory::kCopied ? &bytes_[put.offset] : static_cast<const std::byte*>(put.data);
+}
+
+void Bundle::CopyOut(const Put& put, ByteSpan to) const {
+  if (put.strides.empty()) {
+    std::copy_n(DataOf(put), put.bytes, to.begin());
+    return;
+  }
+  const auto pattern = geometry::Strided::Of(put.box.count, put.strides, SizeOf(put.grid.dtype));
+  geometry::Gather(DataOf(put), pattern, 0, to.first(put.bytes));
 }
 
 Source Bundle::PieceAt(std::size_t index) const {
   const Put& put = puts_[index];
   const ArraySpec& array = schema_->declaration().arrays[put.array];
-  return {array.name, put.box, array.dtype, BytesOf(put).data()};
+  return {array.name, put.box, array.dtype, DataOf(put), put.strides};
 }
 
 Bytes Bundle::Places() const {

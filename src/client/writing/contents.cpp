@@ -34,38 +34,27 @@ std::optional<std::uint64_t> BytesIfSmall(std::span<const Source> pieces) {
   return bytes;
 }
 
-Status LoadFixed(const WriterState& writer, PutCall& call) {
-  if (call.fixed || !call.schema || !call.schema->has_fixed()) return {};
-  return writer.fixed->Complete(*call.schema, call.step, call.seal, call.pieces)
-      .map([&](FixedPieces::Load load) {
-        call.fixed = std::make_shared<const FixedPieces::Load>(std::move(load));
-      });
-}
-
-Status NoteFixed(const WriterState& writer, const PutCall& call, Status outcome) {
-  if (call.fixed && outcome) writer.fixed->NoteSaved(*call.fixed);
-  if (!call.fixed || outcome || !IsRefusalForGood(outcome.error())) return outcome;
-  // A step's end says nothing against the pieces, which the later steps need.
-  const Code code = outcome.error().code;
-  if (code != Code::kAborted && code != Code::kAlreadyFreed)
-    writer.fixed->NoteRefused(call.step, *call.fixed);
-  return outcome;
+Result<PutContents> ArrangePieces(const Schema& schema, Rank participant,
+                                  const std::vector<Source>& pieces) {
+  Result<PutContents> contents = ContentsOf(schema, participant, pieces);
+  if (!contents) return contents;
+  if (Status fits = CheckBytes(contents->layout, schema.declaration(), participant); !fits) {
+    return Fail(std::move(fits.error()));
+  }
+  contents->packed = core::Pack(contents->layout);
+  return contents;
 }
 
 Result<PutContents> ArrangePut(PutCall& call, Rank participant) {
   if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) {
     return Fail(std::move(taken.error()));
   }
-  Result<PutContents> contents = ContentsOf(*call.schema, participant, call.pieces);
+  Result<PutContents> contents = ArrangePieces(*call.schema, participant, call.pieces);
   if (!contents) return contents;
-  if (Status fits = CheckBytes(contents->layout, call.schema->declaration(), participant); !fits) {
-    return Fail(std::move(fits.error()));
-  }
   for (transfer::PutJob::Part& part : contents->parts) {
     const auto copy = call.copies.find(part.base);
     if (copy != call.copies.end()) part.copy = copy->second;
   }
-  contents->packed = core::Pack(contents->layout);
   return contents;
 }
 

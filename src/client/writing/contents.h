@@ -14,10 +14,9 @@ inline constexpr std::uint64_t kMostSmallPutBytes = 512 * kKiB;
   return BytesIfSmall(pieces).has_value();
 }
 
-// Adds what a seal lacks of the fixed arrays, once the call's schema is known.
-[[nodiscard]] Status LoadFixed(const WriterState& writer, PutCall& call);
-// Tells the writer's copy of them how the call has ended, and returns that.
-[[nodiscard]] Status NoteFixed(const WriterState& writer, const PutCall& call, Status outcome);
+// Of pieces that are not shared.
+[[nodiscard]] Result<PutContents> ArrangePieces(const Schema& schema, Rank participant,
+                                                const std::vector<Source>& pieces);
 
 // Checks a call whose schema is known, except that its index lists may overlap each other. It
 // takes the call's shared values out of its pieces. Any thread may call it.

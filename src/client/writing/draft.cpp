@@ -7,6 +7,7 @@
 #include "client/writing/batch.h"
 #include "client/writing/contents.h"
 #include "client/writing/put_buffer.h"
+#include "client/writing/settling.h"
 
 namespace sluice::client {
 namespace {
@@ -84,7 +85,7 @@ bool DraftState::TryToBundle(std::span<const Source> pieces) {
     Count(open_->bytes() - before + kBytesOfEachPart);
     return true;
   }
-  std::shared_ptr<Bundle> bundle = Bundle::Of(schema_, pieces);
+  std::shared_ptr<Bundle> bundle = Bundle::Of(schema_, pieces, Bundle::Memory::kCopied);
   if (!bundle) return false;
   Append({Bundle::CallOf(bundle, step_)});
   serial_ += kMostInBatch;  // For its puts, if they are parted.
@@ -107,7 +108,7 @@ Result<std::optional<DraftState::Held>> DraftState::CopyOf(std::span<const Sourc
     held.call.joinable = {spell_, pieces[0].list.sorted().name,
                           schema_->Find(pieces[0].array).value()};
   }
-  held.call.pieces = std::vector<Source>();
+  if (!schema_->has_fixed()) held.call.pieces = std::vector<Source>();  // Or it may be cut anew.
   held.call.contents = std::make_shared<const PutContents>(*std::move(contents));
   return held;
 }
@@ -120,6 +121,7 @@ void DraftState::Unbundle() {
     const Source piece = whole.bundle->PieceAt(index);
     parted.push_back(CopyOf({&piece, 1}).value().value());
     parted.back().call.serial = whole.serial + index;
+    parted.back().counted = parted.back().cost();
   }
   held_.pop_front();
   std::ranges::move(std::views::reverse(parted), std::front_inserter(held_));
@@ -127,7 +129,8 @@ void DraftState::Unbundle() {
 
 void DraftState::Append(Held held) {
   held.call.serial = serial_++;
-  Count(held.cost());
+  held.counted = held.cost();
+  Count(held.counted);
   held_.push_back(std::move(held));
 }
 
@@ -184,6 +187,11 @@ Status DraftState::Standing() const {
 bool DraftState::sealed() const {
   const std::scoped_lock lock(mutex_);
   return sealed_;
+}
+
+bool DraftState::WasRefused() const {
+  const std::scoped_lock lock(mutex_);
+  return end_.has_value();
 }
 
 bool DraftState::IsUnsettled() const {
@@ -259,7 +267,7 @@ void DraftState::FreeSaved(UnsavedPuts& unsaved) {
   for (; !held_.empty() && held_.front().call.saved; held_.pop_front()) {
     const Held& held = held_.front();
     if (unsaved.HasFailures(step_)) unsaved.NoteSaved(step_, held.Places());
-    held_bytes_ -= held.cost();
+    held_bytes_ -= held.call.bundle ? held.cost() : held.counted;
     if (held.call.buffer) held.call.buffer->Empty();
   }
 }
@@ -268,8 +276,13 @@ void DraftState::NoteUnsavedIn(UnsavedPuts& unsaved) const {
   const std::scoped_lock lock(mutex_);
   for (const Held& held : held_) {
     if (held.call.saved || !held.call.valid) continue;
-    unsaved.NoteFailed(step_, held.Places(), /*is_of_many=*/held.call.bundle != nullptr);
+    unsaved.NoteFailed(step_, held.Places(), /*is_of_many=*/held.call.bundle != nullptr, refusal);
   }
+}
+
+void DraftState::NoteUnmadeIn(WriterState& writer) const {
+  const std::scoped_lock lock(mutex_);
+  if (end_ && schema_ && !IsStepOver(*end_)) NoteUnmade(writer, step_, schema_);
 }
 
 bool AwaitsDraft(const WriterState& writer, Step step) {

@@ -45,6 +45,7 @@ class DraftState {
   // It stands, and has neither sealed nor begun to.
   [[nodiscard]] Status TakesMore() const;
   [[nodiscard]] bool sealed() const;
+  [[nodiscard]] bool WasRefused() const;
   // Whether a seal from elsewhere would leave something out.
   [[nodiscard]] bool IsUnsettled() const;
   // Whether it holds adds, and its caller has no reason to doubt them.
@@ -70,13 +71,18 @@ class DraftState {
   void FreeSaved(UnsavedPuts& unsaved);
   // Of each add that is not saved, unless it was refused for good.
   void NoteUnsavedIn(UnsavedPuts& unsaved) const;
+  // If it has failed, the cluster may not have heard of its step.
+  void NoteUnmadeIn(WriterState& writer) const;
 
+  // Its caller has been given the refusal that ended it.
+  const std::shared_ptr<UnsavedPuts::Notice> refusal = std::make_shared<UnsavedPuts::Notice>();
   bool retired = false;  // Its writer has taken over what it left unsaved.
 
  private:
   struct Held {
     PutCall call;
-    Bytes places{};  // As UnsavedPuts encodes them, unless the call has a bundle.
+    Bytes places{};             // As UnsavedPuts encodes them, unless the call has a bundle.
+    std::uint64_t counted = 0;  // Its cost when it was added, which a new cut does not change.
 
     // What it takes of the buffer.
     [[nodiscard]] std::uint64_t cost() const;

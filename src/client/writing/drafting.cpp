@@ -1,5 +1,7 @@
 // A draft's calls on the loop. See draft.h.
+#include "client/writing/cutting.h"
 #include "client/writing/draft.h"
+#include "client/writing/settling.h"
 #include "client/writing/writing.h"
 
 namespace sluice::client {
@@ -40,6 +42,7 @@ void Writing::Enrol(WriterState& writer, const std::shared_ptr<DraftState>& draf
 void Writing::Retire(WriterState& writer, DraftState& draft) {
   if (std::exchange(draft.retired, true)) return;
   draft.NoteUnsavedIn(writer.unsaved);
+  draft.NoteUnmadeIn(writer);
   std::erase_if(writer.drafts, [&](const auto& entry) { return entry.second.get() == &draft; });
 }
 
@@ -49,7 +52,11 @@ Steps<void> Writing::PutToDraft(Tries& tries, WriterPtr writer, PutCall call) {
   Enrol(*writer, draft);
   tries.Concern(writer->stream, call.step);
   // Another thread's seal may have overtaken an add, which would succeed once it was copied.
-  if (Status may = seals ? draft->Standing() : draft->TakesMore(); !may) co_return may;
+  if (Status may = seals ? draft->Standing() : draft->TakesMore(); !may) {
+    if (!IsStepOver(may.error())) co_return may;
+    std::ignore = KeepFixed(*writer, call);  // The later steps need them.
+    co_return Settlement(*writer, call).With(may);
+  }
   DraftCall running(call);
   auto putting = Put(tries, writer, std::move(call));
   const Status put = co_await putting;
@@ -92,7 +99,12 @@ Steps<void> Writing::SaveHeld(Tries& tries, WriterState& writer, Turn& turn, Dra
     }
     add.waits_since = add.refused_since = std::nullopt;
     turn.ActFor(&add);
-    const Status saved = co_await Save(tries, writer, turn, add);
+    Status saved;
+    {
+      Settlement settled(writer, add);
+      saved = co_await Save(tries, writer, turn, add);
+      saved = settled.With(std::move(saved));
+    }
     turn.ActFor(nullptr);
     if (add.bundle && !saved && !IsRetryable(saved.error().code)) {
       add.alone = true;

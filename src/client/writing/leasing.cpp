@@ -96,6 +96,7 @@ Steps<WriterPtr> Writing::OpenWithoutLease(Tries& tries, std::string stream, Ran
     return liaison_.EpochToWriteIn(stream, now.epoch).map([&](core::Epoch epoch) {
       writer->epoch = epoch;
       writer->life = now.life;
+      writer->opened_at = now.index;
       return wire::Barrier{};
     });
   });
@@ -147,6 +148,17 @@ Steps<void> Writing::EndWriter(Tries& tries, WriterPtr writer, Attachment state)
                    "draft, or drop it",
                    writer->participant, step);
   }
+  if (const std::optional<Step> step = writer->fixed.steps.FirstOwed()) {
+    co_return Fail(Code::kCancelled,
+                   "rank {} is still open, because it gave fixed arrays to step {}, which it had "
+                   "sealed before: repeat the rest of that step, whose seal compares them",
+                   writer->participant, *step);
+  }
+  for (const auto& [step, draft] : writer->drafts) draft->NoteUnmadeIn(*writer);
+  if (state == Attachment::kClosed && writer->unmade && !writer->ended) {
+    const Status declared = co_await DeclareUnmade(tries, *writer);
+    if (!declared) co_return declared;
+  }
   auto submitted = liaison_.Submit(tries, SetWriter(*writer, state));
   const Result<wire::Outcome> outcome = co_await submitted;
   if (!outcome && outcome.error().code == Code::kConflict) {
@@ -164,6 +176,23 @@ Steps<void> Writing::EndWriter(Tries& tries, WriterPtr writer, Attachment state)
   writer->closed = writer->closed || state == Attachment::kClosed;
   NoteEnded(*writer);
   co_return Status();
+}
+
+// Readers would otherwise get a clean end, though the program meant to put another step.
+Steps<void> Writing::DeclareUnmade(Tries& tries, const WriterState& writer) {
+  const auto& [step, schema] = writer.unmade.value();
+  const wire::Declare declare{step,
+                              {{schema->digest(), schema->declaration()}},
+                              gateway_.seen(),
+                              writer.participant,
+                              writer.tenure,
+                              writer.terms.first_step};
+  auto submitted = liaison_.Submit(
+      tries, wire::StreamCommand{writer.stream, writer.epoch, declare, writer.life});
+  const Result<wire::Outcome> declared = co_await submitted;
+  // Any other error says that the step exists, has ended or never can, or concerns the close too.
+  if (declared || IsRefusalForGood(declared.error())) co_return Status();
+  co_return Fail(declared.error());
 }
 
 void Writing::Abandon(WriterState& writer) {

@@ -26,6 +26,31 @@ PutContents ReadingFrom(const std::shared_ptr<const transfer::PackedCopy>& copy,
   return contents;
 }
 
+// Those of the fixed pieces that the caller did not give.
+std::uint64_t AddedBytes(const FixedLoad& load) {
+  const auto bytes = [](const FixedGroup& pieces) {
+    std::uint64_t all = 0;
+    for (const std::shared_ptr<FixedPiece>& kept : pieces)
+      all += kept->is_shared ? 0 : kept->values.size();
+    return all;
+  };
+  const std::uint64_t all = bytes(load.cut.pieces);
+  return all - std::min(all, load.gift ? bytes(load.gift->pieces) : 0);
+}
+
+bool HaveSameBytes(const transfer::PutJob::Part& one, const transfer::PutJob::Part& other) {
+  Bytes ours;
+  Bytes theirs;
+  const std::uint64_t bytes = one.pattern.bytes();
+  for (std::uint64_t done = 0; done < bytes && ours == theirs; done += ours.size()) {
+    ours.resize(std::min(kLoneSpellBytes, bytes - done));
+    theirs.resize(ours.size());
+    one.Gather(done, ours);
+    other.Gather(done, theirs);
+  }
+  return ours == theirs;
+}
+
 }  // namespace
 
 void PutBuffer::NoteAwaited() { threads_ = transfer::Parallelism::OfThisProcess().most_threads; }
@@ -37,7 +62,7 @@ io::Coroutine<Status> PutBuffer::Fill(Means means, transfer::Errand& errand, Put
   const Striping likely =
       means.path.StripingFor(bytes).value_or(Striping::For(bytes, usual.data, usual));
   // The caller cannot know what its index lists take, so its bound is for the values alone.
-  const std::uint64_t added = call.fixed ? call.fixed->added_bytes : 0;
+  const std::uint64_t added = call.fixed ? AddedBytes(*call.fixed) : 0;
   const std::uint64_t room =
       std::min(std::min(bytes_, bytes) + added, bytes) + core::TableBytesOf(call.contents->layout);
   const auto copy =
@@ -74,6 +99,26 @@ std::optional<Step> PutBuffer::UnseenStep() const {
   return filled_->step;
 }
 
+Status PutBuffer::CheckRepeatedBy(const PutCall& call) const {
+  if (!awaits_retry_ || !copied_ || !filled_ || filled_->step != call.step ||
+      filled_->contents->packed.digest != call.contents->packed.digest ||
+      std::ranges::equal(filled_->contents->parts, call.contents->parts, HaveSameBytes)) {
+    return {};
+  }
+  return Fail(Code::kConflict,
+              "an earlier put of these boxes failed after its arrays were copied, and had other "
+              "values: retry that put, or free it first to give its values up");
+}
+
 Status PutBuffer::TakeFlaws() const { return uncopied_ ? uncopied_->TakeFlaws() : Status(); }
+
+Status CheckBuffers(const WriterState& writer, const PutCall& call) {
+  for (const std::weak_ptr<const PutBuffer>& held : writer.buffers) {
+    const std::shared_ptr<const PutBuffer> earlier = held.lock();
+    if (!earlier || earlier == call.buffer || call.bundle) continue;
+    if (Status same = earlier->CheckRepeatedBy(call); !same) return same;
+  }
+  return {};
+}
 
 }  // namespace sluice::client

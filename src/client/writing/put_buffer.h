@@ -37,6 +37,9 @@ class PutBuffer {
   void StandIn(PutCall& call) const;
   // Fails if what has been read through the copy must not be committed.
   [[nodiscard]] Status TakeFlaws() const;
+  void NoteFailed(bool may_succeed) { awaits_retry_ = may_succeed; }
+  // Fails if its put is yet to be retried, and `call` has other values for the same boxes.
+  [[nodiscard]] Status CheckRepeatedBy(const PutCall& call) const;
   // Frees the memory, once the put has succeeded.
   void Empty() { filled_.reset(); }
   [[nodiscard]] bool emptied() const { return copied_ && !filled_; }
@@ -49,8 +52,13 @@ class PutBuffer {
   std::atomic<bool> copied_ = false;
   std::atomic<bool> end_seen_ = false;
   std::atomic<std::size_t> threads_ = 1;
+  bool awaits_retry_ = false;
   std::optional<PutCall> filled_;
   PastPut::Contents uncopied_;  // The caller's, if some did not fit.
 };
+
+// A model may have changed its arrays since a buffered put that failed, so to make the call again
+// would give the step a later one's values. For a call that has its contents.
+[[nodiscard]] Status CheckBuffers(const WriterState& writer, const PutCall& call);
 
 }  // namespace sluice::client

@@ -4,13 +4,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "client/lists/coverage.h"
-#include "client/pieces/shared_values.h"
 #include "client/writing/contents.h"
+#include "client/writing/cutting.h"
 #include "client/writing/draft.h"
-#include "client/writing/fixed_order.h"
 #include "client/writing/put_buffer.h"
+#include "client/writing/settling.h"
 #include "io/timeline.h"
 #include "protocol/declaration.h"
 #include "protocol/listing.h"
@@ -59,10 +60,9 @@ Status CheckOwnLists(const PutCall& call, const PutContents& contents) {
 bool UsesPastPut(const PutCall& call) { return !call.buffer && call.copies.empty(); }
 
 // Sets the call's contents, if it has none and its schema is known.
-Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer, PutCall& call) {
+Steps<void> CheckContents(BackgroundWork& background, WriterState& writer, PutCall& call) {
   if (call.contents || !call.schema) co_return Status();
-  if (Status loaded = LoadFixed(writer, call); !loaded) co_return loaded;
-  if (Status taken = TakeShared(*call.schema, call.pieces, call.shared); !taken) co_return taken;
+  if (Status cut = CutFirst(writer, call); !cut) co_return cut;
   if (UsesPastPut(call)) call.contents = writer.past_put.Find(*call.schema, call.pieces);
   if (call.contents) {
     std::ignore = TakeFlaws(call);  // Those of a put that failed in another way.
@@ -80,9 +80,10 @@ Steps<void> CheckContents(BackgroundWork& background, const WriterState& writer,
 }
 
 // Fills the call's buffer, if it has an empty one and its schema is known.
-Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means,
-                       const WriterState& writer, const PutCall& call) {
+Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means, WriterState& writer,
+                       PutCall& call) {
   if (!call.buffer || call.buffer->filled() || !call.schema) co_return Status();
+  if (Status kept = KeepFixed(writer, call); !kept) co_return kept;
   PutCall checked = call;
   const Status valid = co_await CheckContents(background, writer, checked);
   if (!valid) co_return valid;
@@ -91,8 +92,8 @@ Steps<void> FillBuffer(BackgroundWork& background, PutBuffer::Means means,
 }
 
 // As CheckContents, but those of a call with a buffer are in that.
-Steps<void> SetContents(BackgroundWork& background, PutBuffer::Means means,
-                        const WriterState& writer, PutCall& call) {
+Steps<void> SetContents(BackgroundWork& background, PutBuffer::Means means, WriterState& writer,
+                        PutCall& call) {
   if (!call.buffer) co_return co_await CheckContents(background, writer, call);
   const Status filled = co_await FillBuffer(background, means, writer, call);
   if (call.buffer->filled() && !call.contents) call.buffer->StandIn(call);
@@ -131,6 +132,20 @@ bool HasCompany(const Turn& turn) {
          });
 }
 
+// The ledger judges its shared values.
+bool HasOnlyFixed(const PutCall& call) {
+  if (!call.contents || call.seal) return false;
+  if (!call.contents->layout.empty()) return call.told_of_fixed().value_or(core::FixedPut()).alone;
+  const std::vector<ArraySpec>& arrays = call.schema->declaration().arrays;
+  return std::ranges::any_of(call.shared, [&](const auto& own) { return arrays[own.first].fixed; });
+}
+
+void LearnPuts(FixedState& fixed, Step step, std::optional<wire::RankPuts> listed) {
+  const StepHolds& holds = fixed.steps.HoldsOf(step);
+  if (listed || holds.listed || !holds.pieces.empty()) ++fixed.version;
+  fixed.steps.Learn(step, std::move(listed));
+}
+
 void CompleteCommit(wire::Commit& commit, const PutCall& call, bool with_body) {
   if (with_body && commit.layout) commit.layout->body = call.contents->packed.body;
   commit.checked = call.checked_cut;
@@ -142,46 +157,52 @@ void CompleteCommit(wire::Commit& commit, const PutCall& call, bool with_body) {
 Steps<void> Writing::Put(Tries& tries, WriterPtr writer, PutCall call) {
   tries.Concern(writer->stream, call.step);
   UnsavedPuts::Call saving(writer->unsaved, call.step, call.pieces, call.notice);
-  if (!call.valid) co_return call.valid;
-  // Here the calls are still in their order. A filled buffer has what was added to it.
-  const bool loads_in_turn = MustLoadInTurn(*writer, call);
-  if (!loads_in_turn && (!call.buffer || !(call.buffer->filled() || call.buffer->copied()))) {
-    if (Status loaded = LoadFixed(*writer, call); !loaded) co_return loaded;
+  call.arrival = saving.serial();
+  std::optional<Turn> place;  // The call settles before the next has its turn.
+  Settlement settled(*writer, call);
+  if (!call.valid) co_return settled.With(call.valid);
+  // A filled buffer has the call's fixed pieces.
+  if (!call.buffer || !(call.buffer->filled() || call.buffer->copied())) {
+    if (Status kept = KeepFixed(*writer, call); !kept) co_return settled.With(kept);
   }
   tries.Follow(writer->errand);
-  Turn turn(loop_, *writer, &call);
+  Turn& turn = place.emplace(loop_, *writer, &call);
   if (call.buffer && !call.buffer->copied()) {
     if (!call.draft) NoteBuffer(*writer, call.buffer);  // A draft answers for its own.
     const PutBuffer::Means means{loop_, liaison_.data(), packing_};
-    Status filled;
-    if (!loads_in_turn) filled = co_await FillBuffer(background_, means, *writer, call);
-    if (!filled) co_return NoteFixed(*writer, call, filled);
+    const Status filled = co_await FillBuffer(background_, means, *writer, call);
+    if (!filled) co_return settled.With(filled);
   }
   auto waiting = AwaitTurn(tries, writer, turn, call);
   co_await waiting;
-  if (call.buffer && call.buffer->emptied()) co_return Status();  // An earlier retry succeeded.
-  if (writer->ended && !call.saved) co_return Fail(Code::kInvalidArgument, "the writer is closed");
+  // An earlier retry succeeded.
+  if (call.buffer && call.buffer->emptied()) co_return settled.With({});
+  if (writer->ended && !call.saved)
+    co_return settled.With(Fail(Code::kInvalidArgument, "the writer is closed"));
   if (call.draft) {
     const Status held = co_await SaveHeld(tries, *writer, turn, *call.draft);
-    if (!held) co_return NoteFixed(*writer, call, held);
-    if (!call.seal && call.pieces.empty() && !call.contents) co_return Status();
+    if (!held) co_return settled.With(held);
+    if (!call.seal && call.pieces.empty() && !call.contents) {
+      call.settled = true;  // It was no put.
+      co_return Status();
+    }
   }
   const bool is_to_seal = call.seal && !call.saved;
-  if (Status may = saving.Begin(call.pieces, is_to_seal, writer->participant); !may) co_return may;
+  if (Status may = saving.Begin(call.pieces, is_to_seal, writer->participant); !may)
+    co_return settled.With(may);
 
   Status stored = call.valid;  // A batch may have checked it meanwhile.
   if (stored && !call.saved) {
-    if (Status may = CheckMaySeal(*writer, call); !may) co_return may;
+    if (Status may = CheckMaySeal(*writer, call); !may) co_return settled.With(may);
     stored = co_await Save(tries, *writer, turn, call);
-    if (!stored && call.fixed)
-      stored = co_await RepeatApart(tries, *writer, turn, call, stored.error());
   }
   saving.End(stored);
+  stored = settled.With(std::move(stored));
   if (stored && call.draft) call.draft->Learn(call.schema);
   if (stored && call.buffer) call.buffer->Empty();
   if (stored && UsesPastPut(call))
     writer->past_put.Keep(*call.schema, std::move(call.pieces), call.contents);
-  co_return NoteFixed(*writer, call, stored);
+  co_return stored;
 }
 
 io::Coroutine<bool> Writing::AwaitTurn(Tries& tries, WriterPtr writer, Turn& turn, PutCall& call) {
@@ -208,10 +229,17 @@ Steps<void> Writing::Save(Tries& tries, WriterState& writer, const Turn& turn, P
   Status stored;
   std::optional<Instant> redo_until;
   TurnedAway::Place place(turned_away_, writer.stream, call.step);
+  bool has_listed = false;
   for (bool again = true; again;) {
     const LogIndex asked_at = gateway_.seen();
     stored = co_await Store(tries, writer, turn, call);
     if (stored) break;
+    const Code code = stored.error().code;
+    if ((code == Code::kConflict || code == Code::kOverlap) && !std::exchange(has_listed, true)) {
+      auto looking = FindsOtherCut(tries, writer, call);
+      const bool is_found = co_await looking;
+      if (is_found) continue;
+    }
     const bool is_refused = stored.error().code == Code::kBackpressure;
     if (is_refused) attending.NoteRefused();
     // Its place is taken first, so that it misses no news during the pause.
@@ -230,6 +258,38 @@ Steps<void> Writing::Save(Tries& tries, WriterState& writer, const Turn& turn, P
     writer.batch_bytes = std::min(2 * writer.batch_bytes + kBlockBytes, kMostBatchBytes);
   }
   co_return stored;
+}
+
+io::Coroutine<bool> Writing::FindsOtherCut(Tries& tries, WriterState& writer, PutCall& call) {
+  if (!call.offered || !call.schema->has_fixed() || !writer.fixed.keeps || call.bundle)
+    co_return false;
+  const auto cut_of = [](const PutCall& put) {
+    return std::pair(put.contents->packed.digest,
+                     put.told_of_fixed().value_or(core::FixedPut()).earlier);
+  };
+  const auto refused = cut_of(call);
+  writer.fixed.steps.Doubt(call.step);
+  auto begun = Begin(tries, writer, call, std::nullopt, /*lists=*/true);
+  const Result<wire::Grant> grant = co_await begun;
+  co_return grant&& CutAgain(writer, call) && cut_of(call) != refused;
+}
+
+Steps<void> Writing::Ready(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
+  const PutBuffer::Means means{loop_, liaison_.data(), packing_};
+  Status sound = co_await SetContents(background_, means, writer, call);
+  if (!sound || !call.contents) co_return sound;
+  sound = CheckBuffers(writer, call).and_then([&] { return CheckNoneOmitted(writer, call); });
+  if (!sound) co_return sound;
+  Result<std::vector<PutCall>> repeats = CutAgain(writer, call);
+  if (!repeats) co_return Fail(std::move(repeats.error()));
+  for (PutCall& repeat : *repeats) {
+    call.alone = true;
+    sound = co_await Store(tries, writer, turn, repeat);
+    if (!sound) co_return sound;
+    Settle(writer, repeat, sound);
+  }
+  if (!repeats->empty()) NoteCut(writer, call);
+  co_return Status();
 }
 
 Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step) {
@@ -251,13 +311,12 @@ Steps<Declaration> Writing::AwaitRoom(Tries& tries, WriterPtr writer, Step step)
 Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call) {
   if (call.bundle && call.alone) co_return Fail(Code::kCancelled, "its puts go one by one");
   // Bad pieces are refused before the wait for room, if the step's arrays are known by then.
-  const PutBuffer::Means means{loop_, liaison_.data(), packing_};
-  Status checked = co_await SetContents(background_, means, writer, call);
+  Status checked = co_await Ready(tries, writer, turn, call);
   if (!checked) co_return checked;
   const PastPut::Contents& sources = call.contents;
   std::optional<wire::Parcel> parcel;
   const bool is_alone = !call.bundle && !HasCompany(turn);
-  if (sources && is_alone && !call.only_repeats) {
+  if (sources && is_alone) {
     parcel = ParcelOf(writer, *sources, call.seal, liaison_.max_parcel_bytes());
   }
   const auto offer = [&](std::optional<core::Named<core::PackedLayout>> layout,
@@ -265,21 +324,21 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
     call.offered = {call.step, writer.participant, call.seal, {}, std::move(layout), contents};
     call.offered->declared = call.schema->digest().low;
     call.offered->shared = call.shared;
-    call.TellOfFixed(*call.offered);
+    call.offered->fixed = call.told_of_fixed();
     call.offered->author = writer.author();
   };
   const bool was_offered = call.offered.has_value();
   if (parcel) {
     if (Status fits = TakeFlaws(call); !fits) co_return fits;
     parcel->shared = call.shared;
-    call.TellOfFixed(*parcel);
+    parcel->fixed = call.told_of_fixed();
     parcel->spent_ms = tries.Spent().count();
     parcel->reader_at = writer.reader_at;
     offer({{parcel->layout}}, parcel->contents);
   }
   auto encoded =
       parcel || !sources || !is_alone ? nullptr : liaison_.data().EncodeAhead(sources->parts);
-  auto begun = Begin(tries, writer, call, std::move(parcel));
+  auto begun = Begin(tries, writer, call, std::move(parcel), /*lists=*/true);
   const Result<wire::Grant> grant = co_await begun;
   if (!grant && call.offered &&
       (grant.error().code == Code::kAlreadyFreed || grant.error().code == Code::kFenced)) {
@@ -290,6 +349,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
     if (repeated || was_offered || grant.error().code != Code::kFenced) co_return repeated;
   }
   if (!grant) co_return Fail(grant.error());
+  if (grant->rank_puts) co_return co_await Store(tries, writer, turn, call);
   if (grant->lease_dropped) {
     // The put does not depend on it, and the next one would try again.
     auto reattached = liaison_.TellBriefly(tries, SetWriter(writer, core::Attachment::kAttached));
@@ -297,8 +357,10 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
   }
   writer.reader_at = grant->reader_at.value_or(writer.reader_at);
   if (grant->committed) co_return Status();
-  checked = co_await SetContents(background_, means, writer, call);
+  const PastPut::Contents outlined = sources;
+  if (!outlined || call.fixed) checked = co_await Ready(tries, writer, turn, call);
   if (!checked) co_return checked;
+  if (outlined && sources != outlined) co_return co_await Store(tries, writer, turn, call);
   // The grant has only now brought the step's arrays. A second copy of a small put does no harm.
   if (grant->may_be_repeat && !grant->repeat_only &&
       core::BytesOf(sources->layout) > liaison_.max_parcel_bytes()) {
@@ -315,7 +377,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
   commit.as_of = grant->index;
   commit.declared = call.schema->digest().low;
   commit.shared = call.shared;
-  call.TellOfFixed(commit);
+  commit.fixed = call.told_of_fixed();
   commit.author = writer.author(grant->lease_dropped);
   PreparedPut put{writer.stream, writer.epoch, writer.life, commit};
   put.repeat_only = grant->repeat_only;
@@ -356,13 +418,17 @@ transfer::PutJob Writing::JobOf(const WriterState& writer, const PutCall& call,
 }
 
 Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& call,
-                                  std::optional<wire::Parcel> parcel) {
+                                  std::optional<wire::Parcel> parcel, bool lists) {
   const io::Span span("put/room");
   wire::Begin begin{writer.stream,     writer.epoch,    {call.step}, writer.participant,
                     std::move(parcel), OutlineOf(call), writer.life, writer.author()};
   begin.unrefused = !call.refused_since;
   begin.seals = call.seal;
-  begin.asks_if_sealed = call.asks_if_sealed;
+  if (lists && writer.fixed.keeps && (!call.schema || call.schema->has_fixed()))
+    begin.lists_if_declared_by = writer.fixed.steps.WhenToList(call.step, writer.opened_at);
+  begin.only_fixed = call.fixed && HasOnlyFixed(call);
+  if (!begin.outline)
+    begin.shared.assign(std::views::keys(call.shared).begin(), std::views::keys(call.shared).end());
   begin.declare.first_step = writer.terms.first_step;
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
@@ -398,8 +464,9 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
     }
     writer.schema = call.schema;
     writer.last_granted = {call.step, grant->fingerprint};
-    if (grant->counted_fixed) writer.fixed->StopCounting();
-    grant->repeat_only = grant->repeat_only || call.only_repeats;
+    if (grant->counted_fixed && writer.fixed.keeps) writer.fixed.counts = false;
+    if (begin.lists_if_declared_by != 0 && call.schema->has_fixed())
+      LearnPuts(writer.fixed, call.step, grant->rank_puts);
     call.waits_since.reset();
     if (!grant->repeat_only) turned_away_.Wake(writer.stream, call.step);
     co_return grant;
@@ -426,8 +493,13 @@ Steps<void> Writing::Carry(Tries& tries, WriterState& writer, PutCall& call, Pre
 Steps<void> Writing::Amend(Tries& tries, const WriterState& writer, PutCall& call,
                            wire::Commit& commit, const wire::Outcome& asked) {
   if (!asked.needs_body) {
-    const Status apart =
-        co_await lists_.CheckLists(tries, writer, call, commit, *call.contents, asked);
+    // A repeat adds nothing to what is checked.
+    const wire::Commit bare{.step = commit.step, .generation = commit.generation};
+    const PutContents nothing;
+    auto checking = asked.checks_repeat
+                        ? lists_.CheckLists(tries, writer, call, bare, nothing, asked)
+                        : lists_.CheckLists(tries, writer, call, commit, *call.contents, asked);
+    const Status apart = co_await checking;
     if (!apart) co_return apart;
   }
   CompleteCommit(commit, call, /*with_body=*/true);

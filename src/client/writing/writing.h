@@ -71,15 +71,21 @@ class Writing {
   io::Signal<bool> TellAlive(const Tries& tries, const WriterState& fenced);
   void NoteEnded(WriterState& writer);
   void LookForTakeover(const std::string& stream, std::function<void(LogIndex)> tell);
+  Steps<void> DeclareUnmade(Tries& tries, const WriterState& writer);
   Steps<wire::Outcome> Reclaim(Tries& tries, WriterPtr writer);
 
   // writing.cpp
   io::Coroutine<bool> AwaitTurn(Tries& tries, WriterPtr writer, Turn& turn, PutCall& call);
+  // With `lists`, it asks for the rank's puts if the writer may not know them all.
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
-                           std::optional<wire::Parcel> parcel);
+                           std::optional<wire::Parcel> parcel, bool lists = false);
   // Tries for as long as it may. `call` is the one that `turn` acts for.
   Steps<void> Save(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
   Steps<void> Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
+  // Gives the call its contents as they are to be put, and saves the repeats that it is cut into.
+  Steps<void> Ready(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
+  // For a call that the ledger has refused. False unless its list shows another way to cut it.
+  io::Coroutine<bool> FindsOtherCut(Tries& tries, WriterState& writer, PutCall& call);
   [[nodiscard]] transfer::PutJob JobOf(const WriterState& writer, const PutCall& call,
                                        const wire::Grant& grant,
                                        std::vector<transfer::PutJob::Part> parts);
@@ -93,12 +99,6 @@ class Writing {
   // one or the other. Its error is one that may be retried.
   Steps<void> TryBatch(Tries& tries, WriterState& writer, const Turn& turn, PutCall& leader,
                        const wire::Grant& grant);
-
-  // fixed_repeats.cpp
-  // For a put that was refused. An earlier writer may have made the same calls, and had its fixed
-  // arrays in other puts of the step.
-  Steps<void> RepeatApart(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call,
-                          Error refusal);
 
   // drafting.cpp
   Steps<void> SaveHeld(Tries& tries, WriterState& writer, Turn& turn, DraftState& draft);

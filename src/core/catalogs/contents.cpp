@@ -137,6 +137,7 @@ void DropCatalog(State& state, StagedStep& staged) {
   place.puts = std::exchange(staged.contents.placements, {}).size();
   staged.contents.puts = std::vector<Put>();
   staged.contents.batches = {};
+  staged.contents.fixed_parts.reset();
   staged.lookups->by_slot = {};
   staged.sealed.ShrinkIfFull();
   place.puts_metadata = staged.metadata.puts - staged.metadata.index;

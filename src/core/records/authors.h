@@ -1,6 +1,7 @@
 // Whom an unfinished step has puts from.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Repeats {
     std::string name;
     StepSet puts;   // That it has made or repeated, by their numbers: see batches.h.
     StepSet seals;  // Likewise, by their ranks.
+    // The shared arrays that it has given. An earlier release did not note them, so it owes none.
+    std::optional<StepSet> shared{};
   };
   std::vector<Run> runs;
   bool awaited = false;  // Every rank has sealed, but no run has it all.

@@ -46,6 +46,8 @@ constexpr std::uint64_t kSealMark = Cost(4, 5);
 constexpr std::uint64_t kMovedPut = Cost(112, 6);
 constexpr std::uint64_t kMove = Cost(16, 7);
 constexpr std::uint64_t kFixedCount = Cost(64, 22);
+constexpr std::uint64_t kFixedBand = Cost(16, 20);
+constexpr std::uint64_t kFixedPut = Cost(30, 25);
 constexpr std::uint64_t kShare = Cost(64, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
@@ -206,11 +208,15 @@ std::uint64_t MetadataOf(const StagedStep& staged) {
   // So that a ledger which such steps have filled can still take their first subscriber.
   if (staged.holders.awaits_subscriber) subscribed += AwaitedGroupMetadata();
   std::uint64_t runs = NameCost(staged.authors.run.name);
-  for (const auto& [name, puts, seals] : staged.repeats.runs) {
-    runs += NameCost(name) + (6 + puts.notes() + seals.notes()) * kNote;
+  for (const auto& [name, puts, seals, shared] : staged.repeats.runs) {
+    runs += NameCost(name) +
+            (8 + puts.notes() + seals.notes() + (shared ? shared->notes() : 0)) * kNote;
   }
-  return LeastStepMetadata(staged) + subscribed + runs +
-         staged.contents.fixed_counts.size() * kFixedCount +
+  std::uint64_t fixed =
+      (staged.contents.fixed_counts.size() + staged.contents.fixed_given_up.size()) * kFixedCount;
+  if (const std::optional<FixedParts>& parts = staged.contents.fixed_parts)
+    fixed += parts->puts.size() * kFixedPut + parts->unsealed.size() * kNote;
+  return LeastStepMetadata(staged) + subscribed + runs + fixed +
          staged.contents.placements.moves.size() * kMovedPut +
          staged.contents.placements.moved * kMove + CostOf(staged.contents.shared) +
          (staged.storage.shares.size() + staged.flash.owed.size() + staged.storage.shedding.size() +
@@ -262,7 +268,8 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }
   bytes += ArrayNamesMetadata(stream.subscriptions.arrays_had.size());
-  if (stream.fixed) bytes += stream.fixed->counts.size() * kFixedCount;
+  if (stream.fixed)
+    bytes += stream.fixed->counts.size() * kFixedCount + stream.fixed->bands.size() * kFixedBand;
   bytes += stream.subscriptions.waiting.notes() * kNote;
   for (const auto& [named, subscriber] : stream.subscriptions.groups) {
     bytes += MetadataOf(subscriber, named);

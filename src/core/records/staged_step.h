@@ -105,6 +105,12 @@ struct FillTimeout {
   std::uint32_t returns = 0;   // Counts the missing ranks that have come back.
 };
 
+// What each rank has put of the fixed arrays. steps/fixed_arrays.h has its rules.
+struct FixedParts {
+  std::vector<std::pair<std::uint32_t, FixedSum>> puts;  // By their places, if they have any.
+  std::map<Rank, std::uint64_t> unsealed;                // The hash so far, until the rank seals.
+};
+
 // What has been put. steps/lifecycle.h records it, and catalogs/contents.h takes it away and back.
 struct StepContents {
   std::vector<Put> puts;
@@ -114,7 +120,10 @@ struct StepContents {
   std::uint64_t stored_bytes = 0;
   SharedValues shared;
   std::uint64_t fixed_sum = 0;  // Of its puts.
-  FixedCounts fixed_counts;     // The same, until the last seal.
+  FixedCounts fixed_counts;     // The same, until it opens.
+  FixedCounts fixed_given_up;   // Of its seals, likewise.
+  // Unknown if an earlier release took its first put, or its catalog has been away.
+  std::optional<FixedParts> fixed_parts;
   TilingId tiling = kNoTiling;  // Has the layout of each put, and perhaps others.
 
   // With each put of a series.

@@ -284,11 +284,12 @@ struct Dormancy {
 
 // What a stream's steps have in common. steps/fixed_arrays.h has its rule.
 struct FixedArrays {
-  Epoch epoch = 0;          // It binds only the steps of this one.
+  Epoch epoch = 0;          // It binds only the steps of its attempt, in any era.
   std::uint64_t forms = 0;  // A hash of their names, types and shapes,
   std::uint64_t sum = 0;    // and one of their values.
   // Of those that were put, by a hash of name and shape. They bind the next attempt too.
   std::map<std::uint64_t, FixedCount> counts{};
+  std::vector<FixedCount> bands{};  // Likewise, if its forms are the same. See FixedCounts.
   bool operator==(const FixedArrays&) const = default;
 };
 

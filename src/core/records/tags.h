@@ -276,6 +276,8 @@ struct Tags<core::StagedStep> {
     field(1235, staged.contents.fixed_sum);
     field(1320, staged.contents.fixed_counts);
     field(1470, staged.doubted_at);
+    field(1500, staged.contents.fixed_given_up);
+    field(1501, staged.contents.fixed_parts);
   }
 };
 

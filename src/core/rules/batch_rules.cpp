@@ -55,8 +55,7 @@ class BatchJudge {
     commit_.shared = std::move(member.shared);
     commit_.author = std::move(member.author);
     commit_.spent_ms = member.spent_ms;
-    commit_.fixed_sum = member.fixed_sum;
-    commit_.fixed_counts = std::move(member.fixed_counts);
+    commit_.fixed = std::move(member.fixed);
     BatchedPart part{member.start, member.series};
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
     if (member.series.empty()) {
@@ -128,8 +127,8 @@ class BatchJudge {
   [[nodiscard]] std::optional<Boxes> OpenSeries(const BatchedPart& part) {
     auto& layout = commit_.layout;
     if (!layout || !layout->body || DigestOf(layout->body->outline) != layout->digest ||
-        commit_.seal || !commit_.shared.empty() || commit_.fixed_sum != 0 ||
-        !commit_.fixed_counts.empty() || part.series.size() % sizeof commit_.contents.low != 0) {
+        commit_.seal || !commit_.shared.empty() || commit_.fixed ||
+        part.series.size() % sizeof commit_.contents.low != 0) {
       return std::nullopt;
     }
     std::optional<Boxes> boxes = OpenLayout(context_.state, *std::exchange(layout->body, {}));

@@ -2,6 +2,7 @@
 #include "core/rules/put_rules.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/coverage.h"
 #include "base/text.h"
@@ -374,6 +375,7 @@ void OpenIfWhole(StreamContext& context, StagedStep& staged, const Commit& commi
   staged.fences.puts.clear();
   NoteCut(state, context.stream, staged);
   NoteImported(context.stream, staged);
+  NoteFixed(context.stream, staged);
   RememberCut(context.stream, staged, commit);
   ReckonStep(state, staged);
   NoteComplete(state, context.stream, staged);
@@ -385,7 +387,8 @@ RunsPart PartOf(const StagedStep& staged, const Commit& commit, const std::optio
                 std::uint32_t puts) {
   RunsPart part{.put = {},
                 .seal = commit.seal ? std::optional(commit.participant) : std::nullopt,
-                .puts = puts};
+                .puts = puts,
+                .shared = &commit.shared};
   if (held) part.put = staged.contents.batches.NumberAt(held->put) + held->member;
   return part;
 }
@@ -396,7 +399,10 @@ bool Accepts(const Putter& putter, const Commit& commit, const StagedStep& stage
 }
 
 Status AcceptParts(StreamContext& context, StagedStep& staged, Rank rank) {
-  if (staged.repeats.awaited && !staged.room.reservation) return GaveRoomAway(staged);
+  if (staged.repeats.awaited) {
+    if (!staged.room.reservation) return GaveRoomAway(staged);
+    if (Status same = CheckFixed(context.stream, staged, {}, /*repeats=*/true); !same) return same;
+  }
   staged.repeats.runs.clear();
   ReckonStep(context.state, staged);
   if (!staged.repeats.awaited) return {};
@@ -413,8 +419,10 @@ Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& com
   const Stream& stream = context.stream;
   if (staged.complete() || staged.epoch != stream.epoch()) return {};
   if (Status whole = CheckRepeat(staged, putter, part); !whole) return whole;
+  if (Status whole = CheckSharedGiven(staged, putter, part); !whole) return whole;
   if (IsLastRepeat(staged, putter.run, part)) {
     if (!staged.room.reservation) return GaveRoomAway(staged);
+    if (Status same = CheckFixed(stream, staged, commit, /*repeats=*/true); !same) return same;
     context.to_check = UncheckedCut(stream, staged, commit, std::nullopt);
     if (context.to_check) return {};
   }
@@ -424,6 +432,35 @@ Status CountRepeat(StreamContext& context, StagedStep& staged, const Commit& com
   AwaitRepeats(staged, putter.run);
   OpenIfWhole(context, staged, commit);
   return {};
+}
+
+// A commit is judged as its boxes, its shared values and its seal in turn. So what it repeats
+// counts before it is asked whether its run may add the rest.
+void NoteWhatItRepeats(State& state, StagedStep& staged, const Commit& commit, const Putter& putter,
+                       RunsPart part) {
+  if (IsUntouched(staged) || HasAll(staged, putter.run)) return;
+  SharedValues held = commit.shared;
+  std::erase_if(held, [&](const auto& own) { return !staged.contents.shared.contains(own.first); });
+  part.seal.reset();
+  part.shared = &held;
+  if (part.put || !held.empty()) NoteRepeat(state, staged, putter, part);
+}
+
+bool AddsOnlyFixed(const StagedStep& staged, const Commit& commit, bool repeats) {
+  const auto is_fixed_or_held = [&](std::uint32_t array) {
+    return staged.declaration().arrays[array].fixed || staged.contents.shared.contains(array);
+  };
+  return !commit.seal && (repeats || (commit.fixed && commit.fixed->alone)) &&
+         std::ranges::all_of(std::views::keys(commit.shared), is_fixed_or_held);
+}
+
+Status CheckSeal(const Stream& stream, const StagedStep& staged, const Commit& seal,
+                 const Putter& putter, bool repeats) {
+  return CheckSharedGiven(staged, putter, PartOf(staged, seal, std::nullopt, 1))
+      .and_then([&] { return CheckRanksPart(staged, seal, repeats); })
+      .and_then([&] {
+        return Completes(staged, seal) ? CheckFixed(stream, staged, seal, repeats) : Status();
+      });
 }
 
 // `owns` is asked only of a put that would add something.
@@ -449,7 +486,8 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
   const Result<bool> repeat = IsRepeat(**found, commit, part.series, held, cut);
   if (!repeat) return Fail(repeat.error());
   StagedStep* live = state.FindLive(context.stream, commit.step);
-  const Putter putter = ActingIn(live, PutterOf(context.stream, commit.participant, commit.author));
+  context.checks_repeat = *repeat;
+  Putter putter = ActingIn(live, PutterOf(context.stream, commit.participant, commit.author));
   if (live != nullptr && Accepts(putter, commit, *live) && live->epoch == context.stream.epoch()) {
     return AcceptParts(context, *live, commit.participant);
   }
@@ -474,14 +512,16 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
     return Fail(
         Conflict(staged, commit.participant, "belongs to a later attempt than the step does"));
   }
+  NoteWhatItRepeats(state, staged, commit, putter, PartOf(staged, commit, held, part.puts()));
+  putter.only_fixed = AddsOnlyFixed(staged, commit, *repeat);
   if (auto objection = ObjectionTo(state, context.stream, commit.step, putter)) {
     return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
   }
   if (!staged.room.reservation) return GaveRoomAway(staged);
   const bool completes = Completes(staged, commit);
-  Result<std::optional<FixedArrays>> fixed = std::nullopt;
-  if (completes) fixed = FixedAfter(context.stream, staged, commit, *repeat);
-  if (!fixed) return Fail(fixed.error());
+  if (commit.seal) {
+    if (Status may = CheckSeal(context.stream, staged, commit, putter, *repeat); !may) return may;
+  }
   // A series that cannot be added may yet be all repeats, which do not take the step over.
   if (part.series.empty()) NoteAuthor(state, staged, putter);
   if (!*repeat) {
@@ -491,11 +531,7 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
     context.to_check = UncheckedCut(context.stream, staged, commit, std::nullopt);
   }
   if (context.to_check) return {};
-  if (!*repeat) CountFixed(state, staged, commit);
-  if (completes) {
-    context.stream.fixed = *std::move(fixed);
-    staged.contents.fixed_counts.clear();
-  }
+  CountFixed(state, staged, commit, *repeat);
   if (*shares) {
     staged.contents.shared.insert(commit.shared.begin(), commit.shared.end());
     ReckonStep(state, staged);

@@ -16,6 +16,7 @@ struct StreamContext {
   Step first_step = 0;                   // Likewise.
   bool imports = false;                  // The command is an import's.
   std::vector<Unaccepted> unaccepted{};  // As in Outcome.
+  bool checks_repeat = false;            // Likewise.
 
   // Wakes whoever waits on the stream, and has admission look again.
   void Changed() {

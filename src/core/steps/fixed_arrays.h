@@ -1,18 +1,33 @@
 // Arrays that have the same values in all of an attempt's steps. Each step holds them, so nothing
 // here keeps or frees data. See journal/fixed-arrays.md.
+//
+// The ledger sees only what each commit says of its pieces. It refuses:
+//
+// | A seal                             | If                                                      |
+// |------------------------------------|---------------------------------------------------------|
+// | Any                                | Its rank's puts do not add up to its writer's part      |
+// | The last                           | The step differs from the attempt's first complete one  |
+// | The last, before any has completed | It lacks cells of the attempt before, or that a writer  |
+// |                                    | has given up and no other has taken                     |
 #pragma once
 
 #include "core/records/state.h"
 
 namespace sluice::core {
 
-// What the stream notes once this last seal is accepted. It is refused if the step's fixed arrays
-// would differ from the stream's. If it `repeats` a put, the step has counted that.
-[[nodiscard]] Result<std::optional<FixedArrays>> FixedAfter(const Stream& stream,
-                                                            const StagedStep& staged,
-                                                            const Commit& seal, bool repeats);
+// Whether the attempt has had a complete step with fixed arrays, so that no more are counted.
+[[nodiscard]] bool HasCountedFixed(const Stream& stream);
 
-// For a put that has been added to the step.
-void CountFixed(State& state, StagedStep& staged, const Commit& put);
+// These three are for a commit that adds to the step. If it `repeats` a put, the step has counted
+// that, and it adds only its seal or shared values.
+[[nodiscard]] Status CheckRanksPart(const StagedStep& staged, const Commit& seal, bool repeats);
+// For the commit that would open the step.
+[[nodiscard]] Status CheckFixed(const Stream& stream, const StagedStep& staged, const Commit& last,
+                                bool repeats);
+// Once its put has been recorded, and before its seal is.
+void CountFixed(State& state, StagedStep& staged, const Commit& commit, bool repeats);
+
+// For a step that has just opened.
+void NoteFixed(Stream& stream, StagedStep& staged);
 
 }  // namespace sluice::core

@@ -1,6 +1,7 @@
 #include "core/steps/repeats.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/budget/reckoning.h"
 
@@ -8,7 +9,7 @@ namespace sluice::core {
 namespace {
 
 const Repeats::Run& PartsOf(const StagedStep& staged, std::string_view run) {
-  static const Repeats::Run nothing;
+  static const Repeats::Run nothing{.shared = StepSet()};
   const auto found = std::ranges::find(staged.repeats.runs, run, &Repeats::Run::name);
   return found != staged.repeats.runs.end() ? *found : nothing;
 }
@@ -17,12 +18,29 @@ void Add(Repeats::Run& run, const RunsPart& part) {
   if (part.put && part.puts == 1) run.puts.Add(*part.put);
   if (part.put && part.puts > 1) run.puts.AddAll({{{*part.put, *part.put + part.puts}}});
   if (part.seal) run.seals.Add(*part.seal);
+  if (part.shared == nullptr || !run.shared) return;
+  for (const std::uint32_t array : std::views::keys(*part.shared)) run.shared->Add(array);
 }
 
-bool IsAll(const Repeats::Run& run, const StagedStep& staged) {
+std::optional<std::uint32_t> FirstSharedOwed(const Repeats::Run& run, const StagedStep& staged) {
+  for (const std::uint32_t array : std::views::keys(staged.contents.shared)) {
+    if (run.shared && !run.shared->Has(array)) return array;
+  }
+  return std::nullopt;
+}
+
+bool IsAllButShared(const Repeats::Run& run, const StagedStep& staged) {
   const Rank seals =
       staged.repeats.awaited ? staged.declaration().participants : staged.sealed.count;
   return run.puts.Count() == staged.contents.CountPuts() && run.seals.Count() == seals;
+}
+
+bool IsAll(const Repeats::Run& run, const StagedStep& staged) {
+  return IsAllButShared(run, staged) && !FirstSharedOwed(run, staged);
+}
+
+bool HasItAlone(const StagedStep& staged, std::string_view run) {
+  return staged.repeats.runs.empty() && run == staged.authors.run.name;
 }
 
 Rank RankOf(const StagedStep& staged, std::uint64_t put) {
@@ -42,8 +60,20 @@ bool HasSealed(const StagedStep& staged, Rank rank) {
 }
 
 bool HasAll(const StagedStep& staged, std::string_view run) {
-  return (staged.repeats.runs.empty() && run == staged.authors.run.name) ||
-         IsAll(PartsOf(staged, run), staged);
+  return HasItAlone(staged, run) || IsAll(PartsOf(staged, run), staged);
+}
+
+bool HasAllButShared(const StagedStep& staged, std::string_view run) {
+  return HasItAlone(staged, run) || IsAllButShared(PartsOf(staged, run), staged);
+}
+
+std::optional<std::uint32_t> SharedLeftOwed(const StagedStep& staged, std::string_view run,
+                                            const RunsPart& part) {
+  if (!part.seal || staged.contents.shared.empty() || HasItAlone(staged, run)) return std::nullopt;
+  Repeats::Run after = PartsOf(staged, run);
+  Add(after, part);
+  if (after.seals.Count() < staged.declaration().participants) return std::nullopt;
+  return FirstSharedOwed(after, staged);
 }
 
 bool IsMixed(const StagedStep& staged) { return !HasAll(staged, staged.authors.run.name); }
@@ -88,7 +118,9 @@ void CountRunsApart(StagedStep& staged) {
   std::vector<Repeats::Run>& runs = staged.repeats.runs;
   if (!runs.empty()) return;
   const Step puts = staged.contents.CountPuts();
-  runs.push_back({staged.authors.run.name, puts > 0 ? StepSet{{{0, puts}}} : StepSet(), {}});
+  runs.push_back(
+      {staged.authors.run.name, puts > 0 ? StepSet{{{0, puts}}} : StepSet(), {}, StepSet()});
+  Add(runs.back(), {.shared = &staged.contents.shared});
   for (const Rank rank : staged.sealed.Members()) runs.back().seals.Add(rank);
 }
 
@@ -101,7 +133,7 @@ void NoteRunHas(State& state, StagedStep& staged, std::string_view run, const Ru
     if (runs.size() == kMostRuns) {
       runs.erase(runs.begin() + (runs.front().name == staged.authors.run.name ? 1 : 0));
     }
-    own = runs.insert(runs.end(), {std::string(run), {}, {}});
+    own = runs.insert(runs.end(), {std::string(run), {}, {}, StepSet()});
   }
   Add(*own, part);
   ReckonStep(state, staged);
@@ -122,7 +154,8 @@ void AwaitRepeats(StagedStep& staged, std::string_view run) {
   }
   staged.repeats.awaited = true;
   const Step puts = staged.contents.CountPuts();
-  const auto& [name, own, seals] = PartsOf(staged, run);
+  const auto& [name, own, seals, shared] = PartsOf(staged, run);
+  if (HasAllButShared(staged, run)) staged.sealed.Erase(0);
   for (Step rank = seals.FirstAbsentFrom(0); rank < staged.declaration().participants;
        rank = seals.FirstAbsentFrom(rank + 1)) {
     staged.sealed.Erase(static_cast<Rank>(rank));

@@ -174,6 +174,9 @@ std::optional<Objection> ObjectionToNewcomer(const State& state, const Stream& s
     return NeedsName(staged, "another process has put a part of it", kPatienceForThread);
   }
   if (MayInherit(staged, putter)) return ObjectionToHeir(stream, staged);
+  const bool may_mix = HasAllButShared(staged, putter.run) ||
+                       (putter.only_fixed && putter.opened_at != 0 && !staged.authors.rivalled);
+  if (may_mix) return std::nullopt;
   const auto unrepeated = [&](Rank rank, Timeout patience) {
     return Unrepeated(staged, rank, patience, JointName(state, stream, staged, putter));
   };
@@ -279,6 +282,14 @@ Status CheckRepeat(const StagedStep& staged, const Putter& putter, const RunsPar
       !OwesPut(staged, putter.run, putter.rank, part.put))
     return {};
   return Fail(Unrepeated(staged, putter.rank).refusal);
+}
+
+Status CheckSharedGiven(const StagedStep& staged, const Putter& putter, const RunsPart& part) {
+  const std::optional<std::uint32_t> array = SharedLeftOwed(staged, putter.run, part);
+  if (!array || MayInherit(staged, putter)) return {};
+  return Fail(Code::kConflict,
+              "{} has the shared array {} from another run, which this run has not repeated. {}",
+              staged.Name(), Quoted(staged.declaration().arrays[*array].name), HowToGoOn(staged));
 }
 
 void NoteAuthor(State& state, StagedStep& staged, const Putter& putter) {

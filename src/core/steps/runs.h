@@ -9,6 +9,10 @@
 // | A rank that the put's own process has open      | Is taken, lest it wait for itself. See |
 // |                                                 | repeats.h                              |
 // | Any other rank                                  | Waits for a while, and is then refused |
+// | No rank, since it is a shared value             | Is taken, unless it is the last seal   |
+//
+// A put of fixed pieces alone is taken too, since a new writer must give those before it can know
+// where its predecessor had them.
 //
 // Scripts take no ranks, so those of one launch may have begun later steps before one is refused.
 // That one is told a joint name, which stands for each of its runs in the steps that they began.
@@ -39,7 +43,8 @@ struct Putter {
   std::string_view run;
   bool unnamed = false;
   bool unnamed_script = false;
-  LogIndex opened_at = 0;  // 0 without a lease.
+  LogIndex opened_at = 0;   // 0 without a lease.
+  bool only_fixed = false;  // Its put has only pieces of fixed arrays, and does not seal.
 };
 [[nodiscard]] Putter PutterOf(const Stream& stream, Rank rank, const Author& author);
 // A script with a joint name takes that of the step's run, if it stands for that.
@@ -60,6 +65,10 @@ struct Objection {
 // For a put that only repeats. A rank's seal comes after all its other puts.
 [[nodiscard]] Status CheckRepeat(const StagedStep& staged, const Putter& putter,
                                  const RunsPart& part);
+
+// For any commit. A run's last seal comes after all its shared values.
+[[nodiscard]] Status CheckSharedGiven(const StagedStep& staged, const Putter& putter,
+                                      const RunsPart& part);
 
 // Just before a put that met no objection adds to the step.
 void NoteAuthor(State& state, StagedStep& staged, const Putter& putter);

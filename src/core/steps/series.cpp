@@ -113,6 +113,30 @@ bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout) {
   return found;
 }
 
+Digest LayoutAt(const StagedStep& staged, std::uint32_t put) {
+  return DigestOf(staged.tiles().BoxesAt(staged.contents.puts[put].slot).outline);
+}
+
+std::vector<std::uint64_t> LayoutsOf(const StagedStep& staged, Rank rank) {
+  std::vector<std::uint64_t> layouts;
+  const std::vector<Put>& puts = staged.contents.puts;
+  for (std::uint32_t put = 0; put < puts.size(); ++put) {
+    if (puts[put].participant != rank) continue;
+    if (staged.contents.batches.FindSeries(put) == nullptr) {
+      layouts.push_back(LayoutAt(staged, put).low);
+    } else {
+      ForEachLayout(staged.tiles().BoxesAt(puts[put].slot),
+                    [&](const Digest& own) { layouts.push_back(own.low); });
+    }
+  }
+  FindListedIf(staged, rank, [&](std::uint64_t own) {
+    layouts.push_back(own);
+    return false;
+  });
+  std::ranges::sort(layouts);
+  return layouts;
+}
+
 std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes) {
   if (boxes.listing) return std::nullopt;
   const Cutting& cutting = boxes.cuttings.front();

@@ -36,6 +36,11 @@ struct HeldPut {
 // Whether the rank has a put of this layout in a series. It walks over all the step's series.
 [[nodiscard]] bool HasInSeries(const StagedStep& staged, Rank rank, const Digest& layout);
 
+// The digest of the layout of the put at that place, which is no series.
+[[nodiscard]] Digest LayoutAt(const StagedStep& staged, std::uint32_t put);
+// The low half of that of each of the rank's puts, also in series. It walks over all puts.
+[[nodiscard]] std::vector<std::uint64_t> LayoutsOf(const StagedStep& staged, Rank rank);
+
 // Whether they have these digests: `first`, and then those of a Member's `series`.
 [[nodiscard]] bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t first,
                                ByteView others);

@@ -54,6 +54,7 @@ bool IsSound(const Stream& stream) {
          std::ranges::all_of(stream.news.groups, sound_group) &&
          std::ranges::all_of(stream.news.leavers, sound_leaver) && CheckDeclaration(settings) &&
          core::IsSound(stream.subscriptions) &&
+         (!stream.fixed || AttemptOf(stream.fixed->epoch) <= stream.epochs.attempt) &&
          stream.lasting_note.size() <= Mark::kMaxPartingBytes &&
          (!stream.parting_note || stream.parting_note->size() <= Mark::kMaxPartingBytes);
 }
@@ -91,6 +92,8 @@ void CopyPortable(const Stream& from, Stream& to) {
   to.ancestors = from.ancestors;
   to.parting_note = from.parting_note;
   to.lasting_note = from.lasting_note;
+  to.fixed = from.fixed;
+  if (to.fixed) to.fixed->epoch = AttemptOf(to.fixed->epoch);
   to.beginning.is_resumed = from.beginning.is_resumed;
   if (to.beginning.is_resumed) {
     to.beginning.restored_to = from.beginning.restored_to;

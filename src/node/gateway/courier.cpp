@@ -37,8 +37,7 @@ io::Coroutine<bool> Courier::Deliver(const wire::Begin& begin, Destination to) {
   commit.as_of = state_.index;
   commit.declared = to.declared;
   commit.shared = parcel.shared;
-  commit.fixed_sum = parcel.fixed_sum;
-  commit.fixed_counts = parcel.fixed_counts;
+  commit.fixed = parcel.fixed;
   commit.author = begin.author;
   const auto fence = [this, generation = to.generation, stream = begin.stream](PutId put) {
     // After a wrong guess. Many fences would make that step's own puts begin again.

@@ -7,6 +7,7 @@
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/imports.h"
 #include "core/rules/subscriptions.h"
+#include "core/steps/fixed_arrays.h"
 #include "core/steps/group_ranks.h"
 #include "core/steps/lists.h"
 #include "core/steps/losses.h"
@@ -129,8 +130,32 @@ bool MayAddNothing(const core::StagedStep& staged, const wire::Begin& begin,
   if (staged.repeats.awaited || (putter.unnamed_script && core::IsMixed(staged))) return true;
   if (begin.seals && objection.patience > Timeout()) return false;
   if (begin.outline) return NeedsNoBytes(staged, *begin.outline) || RepeatsSeries(staged, begin);
-  return !begin.declare.declaration &&
-         std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
+  if (!begin.declare.declaration)
+    return std::ranges::count(staged.contents.puts, putter.rank, &core::Put::participant) > 0;
+  return !begin.seals && std::ranges::all_of(begin.shared, [&](std::uint32_t array) {
+    return staged.contents.shared.contains(array);
+  });
+}
+
+// Whether the writer must hear what its rank has put, before it can know how to cut its put.
+bool ListsPuts(const core::StagedStep& staged, const wire::Begin& begin) {
+  const Rank rank = begin.participant;
+  return staged.declared_at <= begin.lists_if_declared_by &&
+         std::ranges::any_of(staged.declaration().arrays, &ArraySpec::fixed) &&
+         (core::HasSealed(staged, rank) ||
+          std::ranges::count(staged.contents.puts, rank, &core::Put::participant) > 0);
+}
+
+wire::RankPuts PutsOf(const core::StagedStep& staged, Rank rank) {
+  wire::RankPuts puts{core::HasSealed(staged, rank), core::LayoutsOf(staged, rank)};
+  const std::optional<core::FixedParts>& parts = staged.contents.fixed_parts;
+  if (parts || puts.layouts.empty()) puts.fixed.emplace();
+  if (!parts) return puts;
+  for (const auto& [put, sum] : parts->puts) {
+    if (staged.contents.puts[put].participant == rank)
+      puts.fixed->emplace(core::LayoutAt(staged, put).low, sum);
+  }
+  return puts;
 }
 
 }  // namespace
@@ -148,7 +173,8 @@ std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) co
   const Step step = begin.declare.step;
   const auto judge = [&](const core::Stream& stream) -> Result<const core::StagedStep*> {
     const core::StagedStep* const staged = state_.FindLive(stream, step);
-    const core::Putter putter = core::ActingIn(staged, core::PutterOf(stream, rank, begin.author));
+    core::Putter putter = core::ActingIn(staged, core::PutterOf(stream, rank, begin.author));
+    putter.only_fixed = begin.only_fixed && !begin.seals;
     if (Status owns = core::CheckOwner(begin.stream, stream, rank, begin.author.tenure); !owns) {
       objection = {std::move(owns.error())};
     } else if (staged != nullptr ? staged->epoch == begin.epoch && staged->sealed.Lacks(rank)
@@ -156,8 +182,10 @@ std::optional<core::Objection> Lookups::ObjectionTo(const wire::Begin& begin) co
       // Without its lease, only the commit tells the writer's run.
       if (begin.author.tenure != 0 && putter.opened_at == 0) return staged;
       objection = core::ObjectionTo(state_, stream, step, putter);
-      if (objection && staged != nullptr && MayAddNothing(*staged, begin, putter, *objection))
+      if (objection && staged != nullptr &&
+          (MayAddNothing(*staged, begin, putter, *objection) || ListsPuts(*staged, begin))) {
         objection.reset();
+      }
     }
     return staged;
   };
@@ -336,6 +364,11 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
   if (Status known = core::CheckParticipant(staged, begin.participant); !known) {
     return std::move(known.error());
   }
+  if (ListsPuts(staged, begin)) {
+    wire::Grant listing{.repeat_only = true, .rank_puts = PutsOf(staged, begin.participant)};
+    if (!begin.declare.declaration) listing.declaration = staged.declaration();
+    return listing;
+  }
   const bool closed = staged.sealed.Has(begin.participant) || staged.epoch != begin.epoch;
   wire::Grant grant{
       .repeat_only = closed || (begin.outline && NeedsNoBytes(staged, *begin.outline)),
@@ -366,11 +399,7 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
         core::MustCutFinely(state_, staged, begin.outline ? begin.outline->bytes : 0);
     grant.use_shunned = MustUseEveryHost();
   }
-  if (const std::optional<core::FixedArrays>& fixed = StreamOf(staged).fixed)
-    grant.counted_fixed = fixed->epoch == begin.epoch;
-  grant.sealed_without = begin.asks_if_sealed && begin.outline &&
-                         core::HasSealed(staged, begin.participant) &&
-                         !HasPut(staged, *begin.outline) && !RepeatsSeries(staged, begin);
+  grant.counted_fixed = core::HasCountedFixed(StreamOf(staged));
   if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
 }

@@ -12,12 +12,11 @@ Rule: a batch is bounded by the size of its request, and sends each shared value
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 NAMES = [f"tracer{number}" for number in range(1000)]
 
 
-@open_bug("adds_with_shared_coordinates_crawl")
 def test_adds_with_shared_coordinates_crawl(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [sluice.Array(name, "float32", 4) for name in NAMES]

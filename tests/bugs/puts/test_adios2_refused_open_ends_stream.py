@@ -13,11 +13,10 @@ Rule: a call that is refused has no effect. The held stream ends only once `Make
 """
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from lab.adios import adios
 
 
-@open_bug("adios2_refused_open_ends_stream")
 def test_adios2_refused_open_ends_stream(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     failure = "write s" if trigger else "fail"

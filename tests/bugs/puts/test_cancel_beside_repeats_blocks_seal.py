@@ -13,10 +13,9 @@ Rule: whoever marks a put as saved also clears its notes, as in `NoteOutcomes`.
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 
 
-@open_bug("cancel_beside_repeats_blocks_seal", by_chance=True)
 def test_cancel_beside_repeats_blocks_seal(lab: Lab, trigger: bool) -> None:
     program = lab.compile(Path(__file__).with_name("cancel_beside_repeats.cpp"))
     lab.up()

@@ -10,10 +10,9 @@ refused, and never made good, leaves that step declared and unsealed.
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("clean_end_after_refused_put")
 def test_clean_end_after_refused_put(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     layout = declaration(100, expected_bytes=50, fill_timeout=1)

@@ -12,10 +12,9 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("corrected_draft_never_seals")
 @pytest.mark.parametrize("way", ["small adds", "buffered adds"])
 def test_corrected_draft_never_seals(lab: Lab, trigger: bool, way: str) -> None:
     client = lab.up().connect()

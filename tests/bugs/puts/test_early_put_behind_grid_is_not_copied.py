@@ -9,10 +9,9 @@ Rule: the caller's own pieces are copied at once, apart from those that the writ
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("early_put_behind_grid_is_not_copied")
 def test_early_put_behind_grid_is_not_copied(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [sluice.Array("t", "float64", 1000), sluice.Array("depth", "f8", 4, fixed=trigger)]

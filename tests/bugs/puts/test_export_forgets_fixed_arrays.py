@@ -20,7 +20,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 GRID = np.arange(4.0)
 LAYOUT = sluice.Declaration(
@@ -29,7 +29,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("export_forgets_fixed_arrays")
 @pytest.mark.parametrize("grid", [{}, {"grid": GRID + 1}], ids=["omitted", "changed"])
 def test_export_forgets_fixed_arrays(lab: Lab, trigger: bool, grid: dict[str, object]) -> None:
     first, second = (lab.up("--nodes", 3, name=name) for name in "ab")

@@ -10,10 +10,9 @@ Rule: while a failed put's buffer has the only copy of its values, other values 
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("failed_buffered_put_is_repeated_with_new_values")
 def test_failed_buffered_put_is_repeated_with_new_values(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     layout, model, reader = (

@@ -13,7 +13,7 @@ and its close or next step must fail until that has been repeated.
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 MASK = np.arange(4.0)
 
@@ -23,7 +23,6 @@ def layout(fixed: bool) -> sluice.Declaration:
     return sluice.Declaration([sluice.Array("t", "float64", 4), mask], consumers={"g": 1})
 
 
-@open_bug("fixed_put_to_sealed_step_is_dropped")
 def test_fixed_put_to_sealed_step_is_dropped(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     with client.writer("s") as writer:
@@ -33,7 +32,6 @@ def test_fixed_put_to_sealed_step_is_dropped(lab: Lab, trigger: bool) -> None:
     expect(error or (got == MASK).all(), f"{MASK} was acknowledged, and a reader gets {got}")
 
 
-@open_bug("fixed_put_to_sealed_step_is_dropped")
 def test_restarted_rank_puts_another_mask(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     writer = client.writer("s", run="model")

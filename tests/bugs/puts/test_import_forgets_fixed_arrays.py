@@ -21,7 +21,7 @@ leaves out, and not those that it takes, so that a new field travels unless some
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 GRID = np.arange(1.0, 9.0)
 LAYOUT = sluice.Declaration(
@@ -43,7 +43,6 @@ def launch(client: sluice.Client, steps: range, ranks_with_grid: set[int]) -> No
         writer.detach()
 
 
-@open_bug("import_forgets_fixed_arrays")
 def test_import_forgets_fixed_arrays(lab: Lab, one_run: None, trigger: bool) -> None:
     first = lab.up("--nodes", 3)
     client = first.connect()

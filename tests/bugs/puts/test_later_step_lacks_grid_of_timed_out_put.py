@@ -13,7 +13,7 @@ own step's, unless the writer has kept its pieces.
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 GRID = {name: np.arange(4.0) + len(name) for name in ("lon", "lat", "depth", "mask", "area")}
 MODEL = sluice.Declaration(
@@ -22,7 +22,6 @@ MODEL = sluice.Declaration(
 )
 
 
-@open_bug("later_step_lacks_grid_of_timed_out_put")
 def test_later_step_lacks_grid_of_timed_out_put(lab: Lab, trigger: bool) -> None:
     """Without the trigger, one put has all fixed arrays. It times out all the same."""
     cluster = lab.nodes(3)

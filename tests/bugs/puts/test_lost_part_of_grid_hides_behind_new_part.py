@@ -13,7 +13,7 @@ where the values were, or else the writers must say that the grid's cover is mea
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("depth", "float64", 6, fill=-1, fixed=True), sluice.Array("t", "float64", 2)],
@@ -22,7 +22,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("lost_part_of_grid_hides_behind_new_part")
 def test_lost_part_of_grid_hides_behind_new_part(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
 

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 DEPTH = np.arange(6.0)
 
@@ -37,7 +37,6 @@ BALANCINGS = {
 }
 
 
-@open_bug("rank_cannot_give_up_part_of_fixed_array")
 @pytest.mark.parametrize("balancing", BALANCINGS)
 def test_rank_cannot_give_up_part_of_fixed_array(lab: Lab, trigger: bool, balancing: str) -> None:
     client = lab.up().connect()

@@ -17,13 +17,12 @@ moves `FixedArrays::epoch` on with it.
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 GRID = np.arange(4.0)
 LAYOUT = sluice.Declaration([sluice.Array("grid", "float64", 4, fixed=True)], consumers={"maps": 1})
 
 
-@open_bug("reboot_lets_fixed_arrays_change")
 def test_reboot_lets_fixed_arrays_change(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect() as client:

@@ -18,7 +18,7 @@ import pytest
 import xarray as xr
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array(name, "float64", 2, dims=("x",), fill=-1) for name in ("x", "level")],
@@ -26,7 +26,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("refused_add_drops_coordinate")
 def test_refused_add_drops_coordinate(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     writer = client.writer("s")

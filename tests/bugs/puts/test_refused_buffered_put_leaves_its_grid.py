@@ -11,7 +11,7 @@ Rule: a writer's kept pieces change only when a put is saved.
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("depth", "float64", 4, fill=-1, fixed=True), sluice.Array("t", "float64", 100)],
@@ -20,7 +20,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("refused_buffered_put_leaves_its_grid")
 def test_refused_buffered_put_leaves_its_grid(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     model = client.writer("s")

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("depth", "float64", 4, fill=-1, fixed=True), sluice.Array("t", "float64", 4)],
@@ -23,7 +23,6 @@ LAYOUT = sluice.Declaration(
 DEPTH = np.arange(1.0, 5)
 
 
-@open_bug("refused_put_erases_saved_grid")
 @pytest.mark.parametrize("first_step", ["completes", "is aborted"])
 def test_refused_put_erases_saved_grid(lab: Lab, trigger: bool, first_step: str) -> None:
     client = lab.up("--nodes", 3).connect()

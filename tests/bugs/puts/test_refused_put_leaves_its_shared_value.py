@@ -10,10 +10,9 @@ Rule: the ledger, not the lack of bytes, must enforce that a commit only repeats
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("refused_put_leaves_its_shared_value")
 def test_refused_put_leaves_its_shared_value(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [

@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("time", "float64", shared=True), *(sluice.Array(n, "float64", 4) for n in "tue")],
@@ -24,7 +24,6 @@ LAYOUT = sluice.Declaration(
 FIRST_CALLS = {"time": {"time": np.array(6.0)}, "empty": {"e": np.ones(0)}}
 
 
-@open_bug("relaunch_that_puts_its_time_first_conflicts")
 @pytest.mark.parametrize("way", ["puts", "draft"])
 @pytest.mark.parametrize("first", FIRST_CALLS)
 def test_relaunch_that_puts_its_time_first_conflicts(

@@ -6,10 +6,9 @@ repeat, and does not count the sealing put's own box as that.
 Rule: a sealing put is judged as its box, and then its seal.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("repeat_that_seals_conflicts")
 def test_repeat_that_seals_conflicts(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     client.writer("s", run="first").put(0, filled(100), declaration(100), seal=False)

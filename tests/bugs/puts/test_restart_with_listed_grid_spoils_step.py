@@ -15,7 +15,7 @@ fixed pieces are always a put of their own in the ledger, committed together wit
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array(name, "float64", 6, fixed=name == "depth") for name in ("depth", "t", "u")],
@@ -24,7 +24,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("restart_with_listed_grid_spoils_step")
 def test_restart_with_listed_grid_spoils_step(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
 

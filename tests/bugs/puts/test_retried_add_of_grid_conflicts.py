@@ -14,7 +14,7 @@ import time
 import numpy as np
 
 import sluice
-from lab import THREE, Lab, error_of, expect, open_bug
+from lab import THREE, Lab, error_of, expect
 
 CELLS = 100_000
 LAYOUT = sluice.Declaration(
@@ -28,7 +28,6 @@ LAYOUT = sluice.Declaration(
 GRID, MASK, FIELD = {"depth": np.arange(1.0 * CELLS)}, {"mask": np.ones(4)}, {"t": np.ones(4)}
 
 
-@open_bug("retried_add_of_grid_conflicts")
 def test_retried_add_of_grid_conflicts(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()

@@ -17,7 +17,7 @@ very piece in this step.
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("depth", "float64", 6, fill=-1, fixed=True), sluice.Array("t", "float64", 6)],
@@ -26,7 +26,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("seal_drops_overlapping_fixed_part")
 def test_seal_drops_overlapping_fixed_part(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     own = [sluice.IndexList([0, 1, 2]), sluice.IndexList([3, 4, 5])]

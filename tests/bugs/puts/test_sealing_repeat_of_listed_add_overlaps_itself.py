@@ -13,10 +13,9 @@ Rule: the ledger says whether the commit adds a put, and the check goes by that,
 import numpy as np
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("sealing_repeat_of_listed_add_overlaps_itself")
 def test_sealing_repeat_of_listed_add_overlaps_itself(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     arrays = [sluice.Array(name, "float32", 10) for name in "uv"]

@@ -12,10 +12,9 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("second_repeat_of_fixed_put_conflicts")
 @pytest.mark.usefixtures("one_run")
 def test_second_repeat_of_fixed_put_conflicts(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()

@@ -11,10 +11,9 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
-@open_bug("shared_value_of_dead_run_enters_step")
 @pytest.mark.parametrize("with_depth", [False, True])
 def test_shared_value_of_dead_run_enters_step(lab: Lab, trigger: bool, with_depth: bool) -> None:
     client = lab.up().connect()

@@ -11,7 +11,7 @@ Rule: count the bytes of a writer's bundles until they have ended, and copy no m
 
 import pytest
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 MODEL = """
     def resident():
@@ -34,7 +34,6 @@ MODEL = """
 """
 
 
-@open_bug("started_puts_copy_the_whole_step")
 @pytest.mark.parametrize("queue_limit", [1, 0])
 def test_started_puts_copy_the_whole_step(lab: Lab, trigger: bool, queue_limit: int) -> None:
     lab.up("--memory", "1GiB")

@@ -12,14 +12,13 @@ from pathlib import Path
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug, run
+from lab import Lab, error_of, expect, run
 
 LAYOUT = sluice.Declaration(
     [sluice.Array("station", "text", (2, 8))], participants=2, consumers={"g": 1}
 )
 
 
-@open_bug("text_of_c_has_no_fill")
 @pytest.mark.usefixtures("one_run")
 @pytest.mark.parametrize("declares", [False, True])
 def test_text_of_c_has_no_fill(lab: Lab, trigger: bool, declares: bool) -> None:

@@ -15,7 +15,7 @@ import numpy as np
 import xarray as xr
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 LAYOUT = sluice.Declaration(
     [
@@ -26,7 +26,6 @@ LAYOUT = sluice.Declaration(
 )
 
 
-@open_bug("transposed_texts_are_accepted")
 def test_transposed_texts_are_accepted(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 3).connect()
     table: list[list[str]] | list[list[int]]

@@ -20,7 +20,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 DEPTHS = np.array([10.0, 20.0])
 BAY = sluice.Declaration(
@@ -30,7 +30,6 @@ BAY = sluice.Declaration(
 )
 
 
-@open_bug("undeclared_put_forgets_grid")
 @pytest.mark.usefixtures("one_run")
 def test_undeclared_put_forgets_grid(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)

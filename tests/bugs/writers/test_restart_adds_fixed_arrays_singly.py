@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import sluice
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 
 
 @pytest.mark.usefixtures("one_run")
@@ -89,7 +89,6 @@ def test_restarts_at_any_step_repeat_it_whatever_their_calls(lab: Lab) -> None:
             assert [read[name][0] for name in NAMES] == [step, 7, step, 7], (program, way)
 
 
-@open_bug("buffered_repeat_with_fixed_arrays_conflicts")
 @pytest.mark.usefixtures("one_run")
 def test_buffered_repeat_with_fixed_arrays_conflicts(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
@@ -129,7 +128,6 @@ def test_relaunched_draft_adds_its_grid_before_its_repeats(lab: Lab) -> None:
         put_step(client.writer("other", run="second"), 0, ["x", "y", "t", "u."], "draft", 8)
 
 
-@open_bug("relaunch_puts_grid_before_its_repeats")
 def test_relaunch_puts_grid_before_its_repeats(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     calls = "xy t u ." if trigger else "t u xy ."
@@ -137,7 +135,6 @@ def test_relaunch_puts_grid_before_its_repeats(lab: Lab, trigger: bool) -> None:
     expect(error is None, f"the same values are refused: {error}")
 
 
-@open_bug("restart_before_half_a_grid_conflicts")
 @pytest.mark.usefixtures("one_run")
 def test_restart_before_half_a_grid_conflicts(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()

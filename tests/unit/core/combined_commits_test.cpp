@@ -88,10 +88,10 @@ TEST_F(CombinedCommits, LoseNothingOfCommitsThatDiffer) {
       [](auto& command) { CommitOf(command).lists_lost = true; },
       [](auto& command) { ++CommitOf(command).author.tenure; },
       [](auto& command) { ++CommitOf(command).spent_ms; },
-      [](auto& command) { ++CommitOf(command).fixed_sum; },
-      [](auto& command) { ++CommitOf(command).fixed_counts[0].cells; },
+      [](auto& command) { ++CommitOf(command).fixed.emplace().earlier; },
+      [](auto& command) { ++CommitOf(command).fixed.emplace().counts[0].cells; },
       [](auto& command) { CommitOf(command).author.run = "a"; }};
-  static_assert(boost::pfr::tuple_size_v<core::Commit> == 17, "a new field needs a change above");
+  static_assert(boost::pfr::tuple_size_v<core::Commit> == 16, "a new field needs a change above");
   sim::Rng rng(1);
   for (int trial = 0; trial < 50; ++trial) {
     Commands commands = commits_;
