@@ -469,16 +469,38 @@ def test_a_file_that_is_written_because_of_a_failure(client: sluice.Client, is_w
     assert series(client, "u") == [7] * is_whole
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its two ends are compared")
+LONG_FILE = """
+f = create()
+f.createDimension("y", 1 << 18)
+f.createVariable("w", "f4", ("time", "y"))
+write(f, 0, 1, "uvw")
+"""
+EDIT = "with netCDF4.Dataset('his.nc', 'a') as f: f['w'][0, 1 << 17] = 9"
+GO_ON = "with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 2, 'uvw')"
+
+
 @pytest.mark.usefixtures("client")
 def test_a_kept_file_that_was_edited_in_its_middle() -> None:
-    first = """
-    with create() as f:
-        f.createDimension("y", 1 << 18)
-        f.createVariable("w", "f4", ("time", "y"))
-        write(f, 0, 1, "uvw")
-    """
-    launch(model(first), "--keep-files")
-    run(*model("with netCDF4.Dataset('his.nc', 'a') as f: f['w'][0, 1 << 17] = 9"))
-    restart = model("with netCDF4.Dataset('his.nc', 'a') as f: write(f, 1, 2, 'uvw')")
-    launch(restart, "--keep-files", exits=1)
+    launch(model(LONG_FILE + "f.close()"), "--keep-files")
+    run(*model(EDIT))
+    assert "changed outside Sluice" in launch(model(GO_ON), "--keep-files", exits=1)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_kept_file_that_was_only_touched(client: sluice.Client, is_killed: bool) -> None:
+    ending = "f.close()" + "; crash()" * is_killed
+    launch(model(LONG_FILE + ending), "--keep-files", exits=KILLED * is_killed)
+    run("touch", "-d", "1 hour", "his.nc")
+    if is_killed:
+        said = launch(model(GO_ON), "--keep-files", exits=1)
+        run(*shlex.split(re.findall("touch -d .*", said)[0]))
+    launch(model(GO_ON), "--keep-files")
+    assert series(client) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file is known by its inode")
+@pytest.mark.usefixtures("client")
+def test_a_kept_file_that_was_edited_after_a_crash() -> None:
+    launch(model(LONG_FILE + "f.sync(); crash()"), "--keep-files", exits=KILLED)
+    run(*model(EDIT))
+    launch(model(GO_ON), "--keep-files", exits=1)

@@ -193,17 +193,13 @@ def test_a_repeat_in_a_new_cluster(tmp_path: Path, was_archived: bool) -> None:
     assert saved["T"].values.tolist() == [1, 2, 3, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is another file's step")
 @pytest.mark.usefixtures("client")
-def test_a_stub_gives_the_record_that_was_passed_over() -> None:
-    for times in [1, 2], [2, 3]:
-        launch(model(f"{ONE_TILE}mitgcm('s', {times})"))
-    try:
-        launch(model("assert netCDF4.Dataset('his.nc')['time'][:].tolist() == [2, 3]"))
-    except AssertionError as failure:
-        if "its record 0, counting from 0, is no longer a step" in str(failure):
-            pytest.fail("the repeated record cannot be read")
-        raise
+@pytest.mark.parametrize("times", [[2, 3], [2]])
+def test_a_stub_gives_the_record_that_was_passed_over(times: list[int]) -> None:
+    for leg in [1, 2], times:
+        launch(model(f"{ONE_TILE}mitgcm('s', {leg})"))
+    read = "f = netCDF4.Dataset('his.nc'); assert list(f['time']) == list(f['u'][:, 0]) == "
+    launch(model(f"{read}{times}"))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it comes too late")
@@ -224,9 +220,7 @@ def test_fms_writes_a_static_field_at_the_close() -> None:
         raise
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mask seems to be lost")
-@pytest.mark.usefixtures("client")
-def test_only_the_first_leg_of_tiles_has_the_mask() -> None:
+def test_only_the_first_leg_of_tiles_has_the_mask(client: sluice.Client) -> None:
     def leg(time: int) -> None:
         program = f"""
         for number in range(2):
@@ -240,12 +234,8 @@ def test_only_the_first_leg_of_tiles_has_the_mask() -> None:
         launch(model(program), rules="tile = me\ntiles = 2\nsplit x = i0 width")
 
     leg(1)
-    try:
-        leg(2)
-    except AssertionError as failure:
-        if "lacks values that the fixed array 'mask'" in str(failure):
-            pytest.fail("a leg that leaves a fixed variable empty is refused")
-        raise
+    leg(2)
+    assert series(client, "mask") == [1, -1]
 
 
 def test_a_tile_that_falls_behind_in_a_crash(client: sluice.Client) -> None:

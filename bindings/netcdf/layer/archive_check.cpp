@@ -4,6 +4,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "dataset/roles.h"
 #include "layer/leg_start.h"
 #include "wire/settings_file.h"
 
@@ -33,11 +34,12 @@ std::optional<std::uint64_t> NumberOfOption(std::span<const std::string> words,
 Step FirstOwed(const ArchiveCheck& check, Step step) {
   const auto& archived = check.archive.steps;
   std::error_code error;
-  if (archived.empty() && !fs::exists(AwaitedMarkOf(check.store), error)) return step;
+  const bool is_unused = archived.empty() && !fs::exists(AwaitedMarkOf(check.store), error);
   Step first = archived.empty() ? step : archived.back().first + 1;
   for (const Leg& leg : check.notes.legs() | std::views::drop(1) | std::views::reverse) {
     first = std::min(first, leg.stands_to);
-    if (leg.archive == check.store) return std::min(first, leg.owed_from);
+    if (leg.archive == check.store)
+      return is_unused && !leg.owed.is_unmarked ? step : std::min(first, leg.owed.from);
   }
   return archived.empty() ? step : archived.front().first;
 }
@@ -54,49 +56,82 @@ std::size_t ForeignSteps(const dataset::ArchivedRows& archive, const Sight& sigh
   return std::min(archive.steps.size(), archive.log.value("unproven", std::size_t{}));
 }
 
+bool TakesAll(std::span<const std::string> words) {
+  const auto limits = [](const std::string& word) {
+    const std::string name = word.substr(0, word.find('='));
+    return name == "--arrays" || name == "--mean" || name == "--min" || name == "--max" ||
+           name == "--sum";
+  };
+  return NumberOfOption(words, "--every").value_or(1) == 1 && std::ranges::none_of(words, limits);
+}
+
+// The rows from `step` on are replaced, and an array that came with those may come anew.
+Status CheckArraysFit(const ArchiveCheck& check, Step step, const Declaration& declaration) {
+  for (const dataset::ShownVariable& shown : check.archive.shown.variables) {
+    if (!shown.array || shown.since >= step) continue;
+    const auto found = std::ranges::find(declaration.arrays, shown.array->name, &ArraySpec::name);
+    if (found == declaration.arrays.end()) continue;
+    ArraySpec now = *found;
+    if (dataset::IsTime(*shown.array)) now.units = shown.array->units;  // It converts those.
+    if (const std::string_view change = dataset::ChangeOf(*shown.array, now); !change.empty()) {
+      return Fail(Code::kConflict,
+                  "{} has changed its {} since step {}, so the archive {} would refuse this file's "
+                  "records. Nothing was discarded. Give --archive another folder, and add "
+                  "--take-over to --archive-options",
+                  Quoted(now.name), change, shown.since, Quoted(check.store.native()));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<Step> ArchiveCheck::CheckNoGapBefore(Step step) const {
+Result<ArchiveCheck> ArchiveCheck::Of(const std::string& stream, fs::path store,
+                                      const Settings& settings, const Notes& notes,
+                                      const Sight& sight) {
+  return LoadArchived(store).map([&](dataset::ArchivedRows archive) {
+    return ArchiveCheck{stream, std::move(store),  settings.archive_options, notes,
+                        sight,  std::move(archive)};
+  });
+}
+
+ArchiveCheck::Gap ArchiveCheck::GapBefore(Step step) const {
   const std::uint64_t every =
       std::max<std::uint64_t>(NumberOfOption(options, "--every").value_or(1), 1);
   const Step first = std::max(FirstOwed(*this, step),
                               NumberOfOption(options, "--accept-missed-before").value_or(0));
-  Step owed_from = step;
-  std::vector<Step> lacking;
+  Gap gap{.owed_from = step};
   for (const Note& note : notes.Before(step) | std::views::drop(notes.Before(first).size())) {
     const std::optional<std::uint64_t> archived = FingerprintIn(archive, note.step);
     if (note.step % every != 0 || sight.WasDropped(note.step) ||
         (archived && (note.fingerprint == 0 || archived == note.fingerprint))) {
       continue;
     }
-    owed_from = std::min(owed_from, note.step);
+    gap.owed_from = std::min(gap.owed_from, note.step);
     const wire::StepImage* const live = sight.FindLive(note.step);
     if (live == nullptr || live->is_lost || !notes.LegOf(note).names_archive ||
         (note.fingerprint != 0 && live->fingerprint != note.fingerprint)) {
-      lacking.push_back(note.step);
+      gap.lacking.push_back(note.step);
     }
   }
-  if (lacking.empty()) return owed_from;
-  const Note& lost = *notes.Find(lacking.front());
-  return Fail(Code::kConflict,
-              "it would leave a gap in the archive {}, which lacks {} of the model's records, from "
-              "step {}{} to step {}, and cannot get them from this cluster. Nothing was discarded. "
-              "If they were exported, import them first. To do without them, add "
-              "--accept-missed-before {} to --archive-options. To compute them again, restart from "
-              "a checkpoint before them, after: sluice rewind {} {}{}",
-              Quoted(store.native()), lacking.size(), lost.step,
-              lost.time ? fmt::format(" (time {})", lost.time->value()) : "", lacking.back(),
-              lacking.back() + 1, ShellWord(stream), lost.step,
-              lost.time ? RewindsOfOthers(notes_folder, stream, notes, *lost.time) : "");
+  return gap;
 }
 
-Status ArchiveCheck::CheckTakes(Step step, const Standing& standing) const {
+Status ArchiveCheck::CheckTakes(Step step, const Standing& standing,
+                                const Declaration& declaration) const {
   if (archive.steps.empty()) return {};
   if (archive.shown.stream != stream) {
     return Fail(Code::kConflict,
                 "{} is the archive of another stream, {}. Give --archive another folder",
                 Quoted(store.native()), Quoted(archive.shown.stream));
   }
+  if (archive.shown.takes_all != TakesAll(options)) {
+    return Fail(Code::kConflict,
+                "the archive {} was begun with other --archive-options, and would refuse this "
+                "launch's. Give the same again, or give --archive another folder",
+                Quoted(store.native()));
+  }
+  if (Status fit = CheckArraysFit(*this, step, declaration); !fit) return fit;
   const std::size_t foreign = ForeignSteps(archive, sight);
   if (foreign == 0 || archive.steps[foreign - 1].first < step) return {};
   const Step last = archive.steps[foreign - 1].first;
@@ -114,13 +149,12 @@ Status ArchiveCheck::CheckTakes(Step step, const Standing& standing) const {
   return Fail(RefusalOfLeg(stream, "its archive has steps whose times are not known here", step));
 }
 
-void ArchiveCheck::NoteAwaited() const {
+bool ArchiveCheck::MarkAwaited() const {
   const fs::path mark = AwaitedMarkOf(store);
-  std::error_code error;
-  // If that cannot be written, nor can the archive, which says why.
-  if (!archive.steps.empty() || fs::exists(mark, error) || !WriteBytes(mark, {}, Writing::kAppend))
-    return;
+  if (std::error_code error; !archive.steps.empty() || fs::exists(mark, error)) return true;
+  if (!WriteBytes(mark, {}, Writing::kAppend)) return false;
   wire::SyncNameOf(mark);
+  return true;
 }
 
 }  // namespace sluice::netcdf

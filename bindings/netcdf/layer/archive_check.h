@@ -2,24 +2,35 @@
 #pragma once
 
 #include "layer/standing.h"
+#include "settings/launch.h"
 
 namespace sluice::netcdf {
 
 struct ArchiveCheck {
-  // Whether the archive has, or will get, every noted step before `step`. Gives Leg::owed_from.
-  [[nodiscard]] Result<Step> CheckNoGapBefore(Step step) const;
-  // Whether it would take the leg's steps from there on.
-  [[nodiscard]] Status CheckTakes(Step step, const Standing& standing) const;
-  // An archive that never got a step then differs from one that its user has moved away.
-  void NoteAwaited() const;
+  struct Gap {
+    std::vector<Step> lacking{};  // The noted steps that it neither has nor will get.
+    Step owed_from = 0;           // As in Owed.
+  };
+
+  // It loads the archive after `sight`, so that no step passes between the two unseen.
+  [[nodiscard]] static Result<ArchiveCheck> Of(const std::string& stream, fs::path store,
+                                               const Settings& settings, const Notes& notes,
+                                               const Sight& sight);
+
+  [[nodiscard]] Gap GapBefore(Step step) const;
+  // Whether it would take steps of that declaration from there on.
+  [[nodiscard]] Status CheckTakes(Step step, const Standing& standing,
+                                  const Declaration& declaration) const;
+  // An archive that never got a step then differs from one that its user has moved away. False if
+  // the store cannot be written.
+  [[nodiscard]] bool MarkAwaited() const;
 
   const std::string& stream;
-  const fs::path& store;
+  fs::path store;
   const std::vector<std::string>& options;  // Of `sluice archive`.
-  const fs::path& notes_folder;
   const Notes& notes;
   const Sight& sight;
-  dataset::ArchivedRows archive;  // Loaded after `sight`, so that no step passes between the two.
+  dataset::ArchivedRows archive;
 };
 
 }  // namespace sluice::netcdf

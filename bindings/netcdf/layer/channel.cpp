@@ -73,6 +73,23 @@ Result<bool> Channel::Takes(const std::string& part) {
       .map([&](const Bytes& first) { return taken_[part] = first == own; });
 }
 
+Status Channel::CompareEdge(const std::string& part, StepRange steps, Digest digest) const {
+  using Word = std::pair<Rank, Digest>;
+  const fs::path path =
+      fmt::format("{}-{}-{}", PathInLaunch("sums", core::AttemptOf(epoch_), steps.first).native(),
+                  steps.last, FileNameFor(part));
+  return WordOfFirstTile(path, [&] { return Encode(Word(address_.rank, digest)); })
+      .and_then([](const Bytes& word) { return Decode<Word>(word); })
+      .and_then([&](const Word& first) -> Status {
+        if (first.second == digest || first.first == address_.rank) return {};
+        return Fail(Code::kConflict,
+                    "tiles {} and {}, counting from 0, have different values on the edge that they "
+                    "share, and steps {} to {} have only one's. Give a pattern that leaves these "
+                    "files out",
+                    first.first, address_.rank, steps.first, steps.last);
+      });
+}
+
 fs::path Channel::StreamsPathInLaunch(std::string_view kind) const {
   return process_.folder().path() / fmt::format("{}-{}", kind, FileNameFor(address_.stream));
 }

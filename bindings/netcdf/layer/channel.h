@@ -5,6 +5,7 @@
 #include <list>
 #include <unordered_set>
 
+#include "layer/advice.h"
 #include "layer/claims.h"
 #include "layer/leg_start.h"
 
@@ -55,6 +56,7 @@ class Channel {
   [[nodiscard]] Claims& fixed_claims() { return *fixed_claims_; }
   [[nodiscard]] Claims ClaimsOf(std::string_view kind, Step step) const;
   [[nodiscard]] Result<bool> Takes(const std::string& part);
+  [[nodiscard]] Status CompareEdge(const std::string& part, StepRange steps, Digest digest) const;
   // Waits for the last put. Unless the next is in doubt too, it confirms the earlier ones.
   [[nodiscard]] Status MakeWayFor(Step step, bool is_in_doubt);
   [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces);
@@ -72,7 +74,7 @@ class Channel {
     core::Attempt attempt = 0;            // In which it was made.
     bool rewinds = false;
     bool discards = false;
-    Step owed_from = 0;    // As in Leg.
+    Owed owed{};
     Step claims_from = 0;  // The fixed arrays' claims are those that were made for that step.
   };
   // What the notes of all tiles say together, where the cluster cannot.
@@ -99,8 +101,10 @@ class Channel {
                                         const Standing& standing, const Sight& sight) const;
   [[nodiscard]] Result<bool> NeedsRewind(const Start& start, Step step, const Course& course,
                                          const Sight& sight) const;
-  [[nodiscard]] Result<Step> CheckArchive(Step step, const Notes& notes, const Standing& standing,
-                                          const Sight& sight) const;
+  [[nodiscard]] Result<Owed> CheckArchive(const Start& start, Step step, const Notes& notes,
+                                          const Standing& standing, const Sight& sight) const;
+  [[nodiscard]] Result<Step> CheckNoGap(const ArchiveCheck& check, Step step) const;
+  [[nodiscard]] Model Siblings() const;
   [[nodiscard]] Token TokenOf(core::Attempt attempt) const;
   [[nodiscard]] Status Rewind(const Decision& decision, LogIndex looked_at) const;
   [[nodiscard]] std::vector<Notes::Entry> FingerprintsLearnt(const Sight& sight, Step end) const;

@@ -6,6 +6,7 @@
 #include "dataset/records.h"
 #include "layer/archive_check.h"
 #include "layer/channel.h"
+#include "layer/layout.h"
 #include "layer/process.h"
 #include "layer/team.h"
 
@@ -27,6 +28,31 @@ Step FirstAlike(const Notes& notes, const Note& next, Step step, std::uint32_t t
     step = note.step;
   }
   return step;
+}
+
+// That note, if a new file begins after its time.
+const Note* SkippedBy(const Start& start, const Note* note) {
+  const bool skips = note != nullptr && !start.step && note->time && start.note.time &&
+                     std::is_gt(OrderOf(*start.note.time, *note->time));
+  return skips ? note : nullptr;
+}
+
+bool HasFixedOfItsOwn(const Layout& layout) {
+  for (std::size_t id = 0; id < layout.parts.size(); ++id) {
+    const std::optional<Layout::Part>& part = layout.parts[id];
+    const ArraySpec& array = layout.declaration.arrays[id];
+    if (array.fixed && !array.shared && part && !part->has_copies) return true;
+  }
+  return false;
+}
+
+// Such a reader would be told of a rewind, though it discards nothing. An archive takes no harm.
+bool MayBeInMidRead(const Sight& sight) {
+  if (sight.record.closed() && sight.image.steps.empty()) return false;
+  return std::ranges::any_of(sight.record.news.groups, [](const auto& named) {
+    const core::Group& group = named.second;
+    return group.reached > 0 && group.releasers.archive == 0;
+  });
 }
 
 }  // namespace
@@ -130,10 +156,8 @@ Course Channel::CourseOf(const Notes& notes, Step end, const Sight& sight) const
 
 Result<Step> Channel::Choose(const Start& start, const Course& course) const {
   return ChooseStep(start, course).map_error([&](Error error) {
-    if (start.note.time && !start.step) {
-      error.message +=
-          RewindsOfOthers(address_.notes_folder, address_.stream, course.notes, *start.note.time);
-    }
+    if (start.note.time && !start.step)
+      error.message += RewindsOfOthers(Siblings(), course.notes, *start.note.time);
     return error;
   });
 }
@@ -259,26 +283,34 @@ Result<Channel::Decision> Channel::Decide(const Start& start, const Notes& notes
   const Course course = CourseOf(notes, standing.end, sight);
   const Result<Step> step = Choose(start, course);
   if (!step) return Fail(step.error());
+  const Note* const skipped =
+      *step == course.end && *step < standing.rewound_from && !sight.WasDropped(*step)
+          ? SkippedBy(start, notes.Find(*step))
+          : nullptr;
+  if (skipped != nullptr && skipped->is_in_doubt) {
+    return Fail(Code::kConflict,
+                "it would go on behind the record of time {}, which was never delivered, since it "
+                "lacked values and its program did not survive its close. Restart from an earlier "
+                "checkpoint, or give that record up with: sluice rewind {} {}",
+                skipped->time.value().value(), ShellWord(address_.stream), *step);
+  }
   const Result<bool> rewinds = NeedsRewind(start, *step, course, sight);
   if (!rewinds) return Fail(rewinds.error());
-  const Result<Step> owed_from = CheckArchive(*step, notes, standing, sight);
-  if (!owed_from) return Fail(owed_from.error());
+  const Result<Owed> owed = CheckArchive(start, *step, notes, standing, sight);
+  if (!owed) return Fail(owed.error());
   Decision decision{.step = *step,
                     .stands_to = *step,
                     .time = TimeBitsOf(start.note),
                     .attempt = core::AttemptOf(sight.image.epoch),
                     .rewinds = *rewinds,
                     .discards = *rewinds && *step < std::max(course.end, sight.image.end),
-                    .owed_from = *owed_from,
+                    .owed = *owed,
                     .claims_from = *step};
   if (address_.tiles > 1 && !*rewinds)
     decision.claims_from = FirstAlike(notes_, start.note, *step, address_.tiles, sight.image.epoch);
   // Nobody can say whether that put arrived. If it did, its readers keep it under its number.
-  const Note* const unheard = notes.Find(*step);
-  if (unheard != nullptr && !start.step && *step == course.end && *step < standing.rewound_from &&
-      standing.kinship == Kinship::kNobody && !unheard->is_in_doubt && unheard->tiles == 1 &&
-      unheard->leg > 0 && notes.LegOf(*unheard).archive.empty() && unheard->time &&
-      start.note.time && std::is_gt(OrderOf(*start.note.time, *unheard->time))) {
+  if (skipped != nullptr && standing.kinship == Kinship::kNobody && skipped->tiles == 1 &&
+      skipped->leg > 0 && notes.LegOf(*skipped).archive.empty()) {
     ++decision.step;
   }
   return decision;
@@ -298,7 +330,13 @@ Result<bool> Channel::NeedsRewind(const Start& start, Step step, const Course& c
                                  sight.IsOf(notes_.LegOf(*own)));
   }
   // That discards nothing, but only a new attempt may have other fixed arrays.
-  if (sight.image.end == 0 || HasFixed(start.note.fixed_values)) return false;
+  if (sight.image.end == 0) return false;
+  // No tile knows the others' fixed values, and once one has put a step it is too late.
+  if (address_.tiles > 1 && !may_be_of_others && !start.step && HasFixedOfItsOwn(start.layout) &&
+      !MayBeInMidRead(sight)) {
+    return true;
+  }
+  if (HasFixed(start.note.fixed_values)) return false;
   // It would cut off the tiles that are still putting earlier steps.
   if (address_.tiles > 1 &&
       (writer_ || (may_be_of_others && sight.CompleteEnd() < sight.image.end))) {
@@ -309,39 +347,39 @@ Result<bool> Channel::NeedsRewind(const Start& start, Step step, const Course& c
   return true;
 }
 
-// Gives Leg::owed_from.
-Result<Step> Channel::CheckArchive(Step step, const Notes& notes, const Standing& standing,
-                                   const Sight& sight) const {
+Result<Owed> Channel::CheckArchive(const Start& start, Step step, const Notes& notes,
+                                   const Standing& standing, const Sight& sight) const {
   const Leg& last = notes.legs().back();
-  if (address_.store.empty()) return step;
+  if (address_.store.empty()) return Owed{step};
   if (last.launch == launch() && last.archive == address_.store && step >= standing.end)
-    return std::min(last.owed_from, step);
-  return LoadArchived(address_.store).and_then([&](dataset::ArchivedRows archive) {
-    const ArchiveCheck check{
-        address_.stream,       address_.store, process_.settings().archive_options,
-        address_.notes_folder, notes,          sight,
-        std::move(archive)};
-    return check.CheckNoGapBefore(step).and_then([&](Step owed_from) {
-      return check.CheckTakes(step, standing).map([&] {
-        check.NoteAwaited();
-        return owed_from;
+    return Owed{std::min(last.owed.from, step), last.owed.is_unmarked};
+  return ArchiveCheck::Of(address_.stream, address_.store, process_.settings(), notes, sight)
+      .and_then([&](const ArchiveCheck& check) {
+        return CheckNoGap(check, step).and_then([&](Step owed_from) {
+          return check.CheckTakes(step, standing, start.layout.declaration).map([&] {
+            return Owed{owed_from, !check.MarkAwaited()};
+          });
+        });
       });
-    });
-  });
+}
+
+Result<Step> Channel::CheckNoGap(const ArchiveCheck& check, Step step) const {
+  const ArchiveCheck::Gap gap = check.GapBefore(step);
+  if (gap.lacking.empty()) return gap.owed_from;
+  return Fail(RefusalForGap(check, gap, Siblings()));
 }
 
 Status Channel::CheckArchiveHasAll() const {
   if (address_.store.empty() || IsUnderWay()) return {};
   return Look().and_then([&](const Sight& sight) {
-    return LoadArchived(address_.store).and_then([&](dataset::ArchivedRows archive) {
-      return ArchiveCheck{
-          address_.stream,       address_.store, process_.settings().archive_options,
-          address_.notes_folder, notes_,         sight,
-          std::move(archive)}
-          .CheckNoGapBefore(standing_.end)
-          .map([](Step) {});
-    });
+    return ArchiveCheck::Of(address_.stream, address_.store, process_.settings(), notes_, sight)
+        .and_then([&](const ArchiveCheck& check) { return CheckNoGap(check, standing_.end); })
+        .map([](Step) {});
   });
+}
+
+Model Channel::Siblings() const {
+  return {address_.notes_folder, address_.stream, *client_, process_.settings()};
 }
 
 // All tiles have the same, so the ledger takes their rewinds for one.
@@ -413,7 +451,7 @@ Status Channel::Open(const Decision& decision) {
       .epoch = epoch_,
       .archive = address_.store,
       .names_archive = std::ranges::count(settings.consumers, "archive", &ConsumerGroup::name) > 0,
-      .owed_from = decision.owed_from};
+      .owed = decision.owed};
   // Otherwise a power cut could bring back notes that it makes void, or disown its steps.
   return health_ =
              notes_.Append({leg}).and_then([&] { return is_first ? Status() : notes_.Sync(); });

@@ -12,7 +12,6 @@
 #include "wire/settings_file.h"
 
 namespace sluice::netcdf {
-namespace {
 
 Bytes Packed(const Source& piece) {
   const auto pattern = geometry::Strided::Of(piece.box.count, piece.strides, SizeOf(piece.dtype));
@@ -20,8 +19,6 @@ Bytes Packed(const Source& piece) {
   geometry::Gather(static_cast<const std::byte*>(piece.data), pattern, 0, values);
   return values;
 }
-
-}  // namespace
 
 Source Within(Source piece, const Box& box) {
   const auto* data = static_cast<const std::byte*>(piece.data);

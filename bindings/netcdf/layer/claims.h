@@ -10,7 +10,8 @@
 
 namespace sluice::netcdf {
 
-// `piece` has strides, and `box` lies in it.
+// In both, `piece` has strides. `box` lies in it.
+[[nodiscard]] Bytes Packed(const Source& piece);
 [[nodiscard]] Source Within(Source piece, const Box& box);
 
 // Tiles share no communicator. Any may speak, and all get the first word that is put at `path`,

@@ -11,10 +11,12 @@ namespace {
 // The stubs of many dated files share one log.
 Result<std::shared_ptr<const dataset::ArchivedRows>> SharedArchive(const fs::path& store) {
   static auto& last = *new std::shared_ptr<const dataset::ArchivedRows>;
-  if (last && last->folder == store && last->IsCurrent()) return last;
-  return dataset::ArchivedRows::Load(store).map([](dataset::ArchivedRows loaded) {
-    return last = std::make_shared<const dataset::ArchivedRows>(std::move(loaded));
-  });
+  const bool is_known = last && last->folder == store;
+  if (is_known && last->IsCurrent()) return last;
+  return (is_known ? last->Reload() : dataset::ArchivedRows::Load(store))
+      .map([](dataset::ArchivedRows loaded) {
+        return last = std::make_shared<const dataset::ArchivedRows>(std::move(loaded));
+      });
 }
 
 const std::string& NameThen(const Header& header, std::size_t id,

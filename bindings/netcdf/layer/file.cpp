@@ -473,7 +473,7 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
     const bool overwrites = !has_begun_ && next_ < sent_end_;
     if (overwrites) arrears_ = ArrearsAfterRewind();
     const Result<Step> begun = outlet_->Begin(
-        {note, step, overwrites, shares_ && shares_->keeps_all() ? nullptr : team()});
+        {note, *layout_, step, overwrites, shares_ && shares_->keeps_all() ? nullptr : team()});
     if (!begun) return Fail(begun.error());
     if (Status told = Agreed(place_.Announce(tile_, true)); !told) return told;
     first_step_ = *begun - next_;
@@ -515,7 +515,7 @@ Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {
     const ArraySpec& array = layout_->declaration.arrays[id];
     // An earlier file may have had values there, which a hole would seem to have lost. But a tile's
     // fill must not take the place of a neighbour's values.
-    const bool needs_fill = array.fixed && tile_.count == 1;
+    const bool needs_fill = array.fixed && (tile_.count == 1 || layout_->IsOnlyOfTile(id));
     const bool is_hole = !values.touched() && !array.fill.empty() && !needs_fill;
     if (!part || is_hole || (!variable.has_records && id < given_)) continue;
     std::vector<Source>& copies = array.fixed ? fixed_copies : other_copies;
@@ -537,10 +537,11 @@ Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {
 Status File::AddWithEdges(const Source& piece, const Variable& variable,
                           std::vector<Source>& pieces) {
   for (const Stretch& stretch : StretchesOf(piece.box, variable, tile_)) {
+    Source part = Within(piece, stretch.box);
     const Result<bool> is_own =
-        stretch.shared_as.empty() ? true : outlet_->Takes(stretch.shared_as);
+        stretch.shared_as.empty() ? true : outlet_->Takes(stretch.shared_as, part);
     if (!is_own) return Fail(is_own.error());
-    if (*is_own) pieces.push_back(Within(piece, stretch.box));
+    if (*is_own) pieces.push_back(std::move(part));
   }
   return {};
 }
@@ -604,7 +605,11 @@ Status File::Close(bool thread_may_be_failing) {
   // A handler often ends by `_exit`, after which nothing could deliver a whole record.
   may_lack_variables_ = may_be_failing_ && !IsHeldOnDisk() &&
                         (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
-  return Save(Occasion::kClose).map([&] {
+  const auto compare = [&] {
+    const Status same = has_begun_ ? outlet_->CompareEdges() : Status();
+    return same ? same : Break(same.error());
+  };
+  return Save(Occasion::kClose).and_then(compare).map([&] {
     TellWhatIsUnsent();
     place_.TellOfOpening(Weight::kNone);
   });

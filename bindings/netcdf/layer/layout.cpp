@@ -87,6 +87,7 @@ Layout Layout::Of(const Header& header, const Tile& tile) {
                       std::ranges::any_of(std::views::values(tile.splits), [&](const Split& split) {
                         return !directions.contains(split.direction);
                       });
+    part.has_edges = StretchesOf(part.piece.box, variable, tile).size() > 1;
     layout.parts.emplace_back(std::move(part));
   }
   return layout;

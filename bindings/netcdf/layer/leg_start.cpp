@@ -2,17 +2,9 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 namespace sluice::netcdf {
 namespace {
-
-const Note* FirstNotBefore(std::span<const Note> notes, const Time& time) {
-  const auto found = std::ranges::find_if(notes, [&](const Note& note) {
-    return note.time && std::is_gteq(OrderOf(*note.time, time));
-  });
-  return found != notes.end() ? &*found : nullptr;
-}
 
 Result<Step> ChooseWithoutTime(const Start& start, const Course& course) {
   const std::span<const Note> notes = course.notes.Before(course.end);
@@ -56,6 +48,13 @@ Result<Step> ChooseByTime(const Time& time, const Note& last, const Course& cour
 
 }  // namespace
 
+const Note* FirstNotBefore(std::span<const Note> notes, const Time& time) {
+  const auto found = std::ranges::find_if(notes, [&](const Note& note) {
+    return note.time && std::is_gteq(OrderOf(*note.time, time));
+  });
+  return found != notes.end() ? &*found : nullptr;
+}
+
 Error RefusalOfLeg(const std::string& stream, const std::string& why, Step rewind_to) {
   return {Code::kConflict,
           fmt::format("it cannot continue its stream, since {}. Nothing was discarded. Use another "
@@ -90,31 +89,6 @@ Result<Step> ChooseStep(const Start& start, const Course& course) {
     return course.end;
   }
   return ChooseByTime(*start.note.time, *dated, course);
-}
-
-std::string RewindsOfOthers(const fs::path& notes_folder, const std::string& stream,
-                            const Notes& notes, const Time& time) {
-  std::set<std::string> launches;
-  for (const Note& note : notes.all()) {
-    if (note.time && std::is_gteq(OrderOf(*note.time, time))) launches.insert(note.launch);
-  }
-  std::set<std::string> commands;
-  std::error_code error;
-  for (fs::directory_iterator each(notes_folder, error); each != end(each) && !launches.empty();
-       each.increment(error)) {
-    if (each->path().extension() != ".0") continue;
-    const Result<Notes> other = Notes::Read(each->path());
-    const Note* const first = other ? FirstNotBefore(other->all(), time) : nullptr;
-    if (first == nullptr || !launches.contains(first->launch)) continue;
-    const std::string& name = other->legs().back().stream;
-    if (!name.empty() && name != stream)
-      commands.insert(fmt::format("sluice rewind {} {}", ShellWord(name), first->step));
-  }
-  if (commands.empty()) return {};
-  return fmt::format(
-      "\nThe model's other streams have reached that time too. If it creates their files again, "
-      "they need:\n{}",
-      fmt::join(commands, "\n"));
 }
 
 }  // namespace sluice::netcdf

@@ -2,15 +2,16 @@
 #pragma once
 
 #include "layer/standing.h"
-#include "settings/launch.h"
 
 namespace sluice::netcdf {
 
 class Team;
+struct Layout;
 
 // A file's first record since it was created or opened.
 struct Start {
   const Note& note;
+  const Layout& layout;
   std::optional<Step> step;  // If the file has had records before.
   bool overwrites = false;
   const Team* team = nullptr;  // If several ranks share the file. They all begin together.
@@ -31,9 +32,7 @@ struct Course {
 
 [[nodiscard]] Result<Step> ChooseStep(const Start& start, const Course& course);
 
-// For a refusal of a file that begins at that time: the rewinds that the other streams of its model
-// need, as words to go after its own.
-[[nodiscard]] std::string RewindsOfOthers(const fs::path& notes_folder, const std::string& stream,
-                                          const Notes& notes, const Time& time);
+// Null if all that have a time are earlier.
+[[nodiscard]] const Note* FirstNotBefore(std::span<const Note> notes, const Time& time);
 
 }  // namespace sluice::netcdf

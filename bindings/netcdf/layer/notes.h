@@ -44,6 +44,12 @@ struct Note {
   [[nodiscard]] bool is_sealed() const { return is_saved && !is_in_doubt; }
 };
 
+// What a leg's archive has yet to show that it has.
+struct Owed {
+  Step from = 0;             // It had the earlier steps, or was not meant to.
+  bool is_unmarked = false;  // Nothing could be written to its store.
+};
+
 // The notes that follow are of one launch and one epoch. It is on the disk before their first put.
 struct Leg {
   std::uint64_t mark = 0;  // No other leg has it, not even in a copy of the notes.
@@ -55,7 +61,7 @@ struct Leg {
   core::Epoch epoch = 0;
   std::string archive{};       // Its launch's store, if it had one.
   bool names_archive = false;  // Its steps wait for an archive, whoever runs that.
-  Step owed_from = 0;          // That store had the earlier steps, or was not meant to.
+  Owed owed{};
 };
 
 // A place in the notes, which a stub names: its file's last record.

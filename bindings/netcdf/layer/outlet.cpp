@@ -63,7 +63,7 @@ Status Outlet::Find(const Stamp& stamp) {
   if (replaced_from_ || (is_elsewhere_ && was_cut)) {
     extent_ = {stamp.first_step(), stamp.records};
   } else if (last != nullptr) {
-    extent_ = {stamp.first_step(), last->record + 1};
+    extent_ = {stamp.first_step(), last->step + 1 - stamp.first_step()};
   }
   return {};
 }
@@ -79,8 +79,10 @@ bool Outlet::OutlastsRewinds(const Note& note) const {
 
 const Note* Outlet::NoteAt(Step step) const {
   const Note* const note = channel_->notes().Find(step);
-  if (note == nullptr || note->file != id_) return nullptr;
-  if (has_begun_) return note;
+  if (note == nullptr) return nullptr;
+  // A first record that was passed over is the last file's last.
+  if (note->file != id_ && (!stamp_ || step != stamp_->first_step())) return nullptr;
+  if (has_begun_ && note->file == id_) return note;
   const bool holds =
       step < standing_.end || (step >= standing_.rewound_from && OutlastsRewinds(*note));
   return holds && IsWithinStamp(note->leg, step) ? note : nullptr;
@@ -121,14 +123,18 @@ Status Outlet::CheckStands(Step step) {
               Quoted(stream()));
 }
 
-Result<bool> Outlet::EndsWith(const Note& note) const {
+Result<bool> Outlet::EndsWith(const Note& note) {
   const Note* const last = channel_->LastNote();
   if (note.values == Digest() || last == nullptr || last->values != note.values ||
       !HasFixed(note.fixed_values) || !note.time || !last->time ||
       !std::is_eq(OrderOf(*note.time, *last->time))) {
     return false;
   }
-  return channel_->CheckArchiveHasAll().map([] { return true; });
+  Stamp stamp = channel_->notes().StampFor(note);
+  stamp.step = last->step;
+  return channel_->CheckArchiveHasAll().and_then([&] { return WriteStamp(stamp); }).map([] {
+    return true;
+  });
 }
 
 Result<Step> Outlet::Begin(Start start) {
@@ -147,7 +153,7 @@ Result<Step> Outlet::Begin(Start start) {
       start.step && !has_begun_ ? channel_->notes().Find(*start.step) : nullptr;
   start.overwrites |= later != nullptr && later->file == id_;
   return sound.and_then([&] { return channel_->Begin(start); }).map([&](Step step) {
-    has_begun_ = true;
+    if (!std::exchange(has_begun_, true)) begun_at_ = step;
     return step;
   });
 }
@@ -159,10 +165,29 @@ Status Outlet::Put(Note note, Declaration declaration, std::span<const Source> p
   return channel_->MakeWayFor(note.step, is_in_doubt)
       .and_then([&] {
         stamp_ = channel_->notes().StampFor(note);
-        is_stamped_ = file_ != nullptr;
-        return file_ ? file_->WriteStamp(*stamp_) : Status();
+        return WriteStamp(*stamp_);
       })
       .and_then([&] { return channel_->Put(std::move(note), std::move(declaration), pieces); });
+}
+
+Status Outlet::WriteStamp(const Stamp& stamp) {
+  is_stamped_ = file_ != nullptr;
+  return file_ ? file_->Change([&](Stub& held) { held.stamp = stamp; }) : Status();
+}
+
+Result<bool> Outlet::Takes(const std::string& part, const Source& copy) {
+  const std::array digests{edges_[part], DigestOf(std::as_bytes(std::span(copy.array))),
+                           DigestOf(Packed(copy))};
+  edges_[part] = DigestOf(std::as_bytes(std::span(digests)));
+  return channel_->Takes(part);
+}
+
+Status Outlet::CompareEdges() {
+  for (const auto& [part, digest] : std::exchange(edges_, {})) {
+    const StepRange steps{begun_at_, stamp_.value().step};
+    if (Status same = channel_->CompareEdge(part, steps, digest); !same) return same;
+  }
+  return {};
 }
 
 Status Outlet::Flush() {

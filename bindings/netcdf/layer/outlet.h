@@ -43,8 +43,9 @@ class Outlet {
   [[nodiscard]] bool IsUnderWay() const { return channel_->IsUnderWay(); }
   // Whether that step, if there is one, has these fixed values.
   [[nodiscard]] bool HasFixed(Digest values) const { return channel_->HasFixed(values); }
-  // Whether that step has all values of this record. Fails if the archive would then have a gap.
-  [[nodiscard]] Result<bool> EndsWith(const Note& note) const;
+  // Whether that step has all values of this first record, and so stands for it from now on. Fails
+  // if the archive would then have a gap.
+  [[nodiscard]] Result<bool> EndsWith(const Note& note);
 
   // Gives that record's step, and rewinds the stream to it if it overwrites.
   [[nodiscard]] Result<Step> Begin(Start start);
@@ -53,8 +54,10 @@ class Outlet {
   [[nodiscard]] Claims ClaimsOf(std::string_view kind, Step step) const {
     return channel_->ClaimsOf(kind, step);
   }
-  // Whether this tile is the first to ask for that part of the grid.
-  [[nodiscard]] Result<bool> Takes(const std::string& part) { return channel_->Takes(part); }
+  // Whether this tile is the first to ask for that part of the grid, of which it has that copy.
+  [[nodiscard]] Result<bool> Takes(const std::string& part, const Source& copy);
+  // At the close. Fails if another tile's copies of those parts had other values.
+  [[nodiscard]] Status CompareEdges();
   // Waits for the last put, and starts this one. The pieces must stay until the next call returns.
   // A record that is in doubt is saved, but no reader gets it before Confirm.
   [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces,
@@ -69,6 +72,7 @@ class Outlet {
          bool is_elsewhere);
 
   [[nodiscard]] Status Find(const Stamp& stamp);
+  [[nodiscard]] Status WriteStamp(const Stamp& stamp);
   [[nodiscard]] bool IsWithinStamp(std::uint32_t leg, Step step) const;
   [[nodiscard]] bool OutlastsRewinds(const Note& note) const;
 
@@ -85,6 +89,8 @@ class Outlet {
   std::optional<Step> replaced_from_;  // A later leg has written the file's records from there on.
   bool has_begun_ = false;
   bool is_stamped_ = false;  // Since the last Flush.
+  Step begun_at_ = 0;
+  std::map<std::string, Digest> edges_;  // Of all copies of each part since then.
 
   // Of the last CheckStands that asked the cluster.
   Trust trust_;

@@ -1,10 +1,6 @@
 #include "layer/place.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <fstream>
 
 namespace sluice::netcdf {
 namespace {
@@ -34,25 +30,6 @@ fs::path WithoutLastLink(const fs::path& given) {
   }
   // No stub must take the place of a device.
   return fs::exists(path, error) && !fs::is_regular_file(path, error) ? given : path;
-}
-
-// Of its length and its two ends, since a program may close a long file after each record.
-Digest ContentsOf(const fs::path& path) {
-  std::ifstream file(path, std::ios::ate);
-  const std::streamoff length = std::max<std::streamoff>(file.tellg(), 0);
-  const std::streamoff end = std::min<std::streamoff>(length, 256 * kKiB);
-  std::string ends(static_cast<std::size_t>(2 * end), '\0');
-  file.seekg(0).read(ends.data(), end).seekg(length - end).read(&ends[ends.size() / 2], end);
-  ends += std::to_string(length);
-  return DigestOf(std::as_bytes(std::span(ends)));
-}
-
-// A deleted file's number is soon used again.
-Digest InodeOf(const fs::path& path) {
-  struct statx found {};
-  ::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found);
-  const bool has_birth = (found.stx_mask & STATX_BTIME) != 0;
-  return {found.stx_ino, has_birth ? HashOf(found.stx_btime.tv_sec, found.stx_btime.tv_nsec) : 0};
 }
 
 // A stub names the stream that is rewound, and the folders that are read and written.
@@ -193,38 +170,25 @@ Status Place::PrepareNewFile() const {
 }
 
 Status Place::OpenStub() {
-  return (stub_.is_beside_file ? CheckKeptFile() : Status())
+  return (stub_.is_beside_file ? CheckKeptFile(stub_) : Status())
       .and_then([&] { return StubFile::Open(StubPath(), stub_); })
       .and_then([&](StubFile file) {
         file_ = std::make_shared<StubFile>(std::move(file));
-        return stub_.is_beside_file ? WriteStub() : Status();
+        if (!stub_.is_beside_file) return Status();
+        NoteKeptFileOpen(stub_);
+        return WriteStub();
       });
 }
 
-Status Place::CheckKeptFile() {
-  const Digest inode = InodeOf(stub_.path);
-  if (stub_.contents != Digest() ? ContentsOf(stub_.path) != stub_.contents
-                                 : inode != stub_.inode) {
-    return Fail(Code::kConflict,
-                "it was replaced or changed outside Sluice, so it no longer stands for the stream "
-                "{}. Put the old file back, or have the program create a new one",
-                Quoted(stub_.stream));
-  }
-  stub_.contents = {};
-  stub_.inode = inode;
-  return {};
-}
-
 void Place::NoteClosed() const {
-  if (!stub_.is_beside_file || rank_ > 0) return;
-  Place closed = *this;
-  closed.stub_.contents = ContentsOf(stub_.path);
-  std::ignore = closed.WriteStub();  // Otherwise its inode still tells.
+  if (!stub_.is_beside_file || !file_) return;
+  std::ignore = file_->Change(NoteKeptFileClosed);  // Otherwise its inode still tells.
+  process_->kept_files().NoteClosed(StubPath());
 }
 
 Status Place::ReplaceOldFile() {
   if (rank_ > 0) return {};
-  if (stub_.is_beside_file) stub_.inode = InodeOf(stub_.path);
+  if (stub_.is_beside_file) NoteKeptFileOpen(stub_);
   std::error_code ignored;
   if (IsStub(StubPath())) {
     const Result<Stub> old = ReadStub(StubPath());

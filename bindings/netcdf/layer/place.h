@@ -72,7 +72,6 @@ class Place {
   [[nodiscard]] fs::path PathOfWhole(const Tile& tile) const;
   [[nodiscard]] Status PrepareNewFile() const;
   [[nodiscard]] Status OpenStub();
-  [[nodiscard]] Status CheckKeptFile();
   [[nodiscard]] fs::path Moved(const fs::path& path) const;
   [[nodiscard]] Status WriteStub() const;
 

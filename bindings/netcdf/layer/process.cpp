@@ -98,6 +98,7 @@ void Process::GoOn() { channels_.Confirm(); }
 void Process::End(bool has_succeeded) {
   has_succeeded_ = has_succeeded;
   channels_.End(has_succeeded);
+  kept_files_.DigestAll();
 }
 
 }  // namespace sluice::netcdf

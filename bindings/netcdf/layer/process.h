@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "layer/channel.h"
+#include "layer/kept.h"
 #include "settings/launch.h"
 #include "sluice/client.h"
 
@@ -32,6 +33,7 @@ class Process {
   // As dataset::ClusterName.
   [[nodiscard]] Result<std::string> ClusterName();
   [[nodiscard]] Channels& channels() { return channels_; }
+  [[nodiscard]] KeptFiles& kept_files() { return kept_files_; }
   // Fails unless a group is named, or one of these streams has a subscriber that skips nothing.
   [[nodiscard]] Status CheckSomeoneReads(std::span<const std::string> streams);
 
@@ -58,6 +60,7 @@ class Process {
   std::optional<bool> has_succeeded_;  // Once it is exiting.
   std::optional<Client> client_;
   Channels channels_;
+  KeptFiles kept_files_;
 };
 
 }  // namespace sluice::netcdf

@@ -96,10 +96,6 @@ Status StubFile::Write(const Stub& stub) {
   });
 }
 
-Status StubFile::WriteStamp(const Stamp& stamp) {
-  return Change([&](Stub& held) { held.stamp = stamp; });
-}
-
 Status StubFile::Change(const std::function<void(Stub&)>& change) {
   return With([&](int file) -> Status {
     struct stat found {};

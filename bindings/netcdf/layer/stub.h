@@ -15,7 +15,7 @@ struct Stub {
   std::string stream{};              // Empty until its first record is complete.
   std::uint64_t kept_variables = 0;  // The skeleton has the fixed values of so many.
   bool is_beside_file = false;       // The real file is written too, and is the skeleton.
-  // Such a file is known by its contents while it is closed, and otherwise by its inode.
+  // Such a file is known by its ends while it is closed, and otherwise by its inode.
   Digest contents{};
   Digest inode{};
   Rank tile = 0;  // A program that reads the file may lack the rule that tells.
@@ -26,6 +26,9 @@ struct Stub {
   std::optional<Stamp> stamp{};
   bool has_old_records = false;  // With no stamp, it stands for all that release 0.6.0 has noted.
   Bytes unsent{};                // As Arrears.
+  // Of a kept file that is closed. See kept.h.
+  std::uint64_t modified_at = 0;
+  Digest all_contents{};
 };
 
 [[nodiscard]] Result<Stub> ReadStub(const fs::path& path);
@@ -41,7 +44,7 @@ class StubFile {
 
   // It keeps the stamp, which another opening may have moved.
   [[nodiscard]] Status Write(const Stub& stub);
-  [[nodiscard]] Status WriteStamp(const Stamp& stamp);
+  [[nodiscard]] Status Change(const std::function<void(Stub&)>& change);
   // The next Sync takes in that file too, and before the stub.
   void NoteChanged(fs::path skeleton) { skeleton_ = std::move(skeleton); }
   [[nodiscard]] Status Sync();
@@ -54,7 +57,6 @@ class StubFile {
 
   StubFile(fs::path path, std::string id) : path_(std::move(path)), id_(std::move(id)) {}
 
-  [[nodiscard]] Status Change(const std::function<void(Stub&)>& change);
   [[nodiscard]] Status With(const std::function<Status(int)>& use);
 
   fs::path path_;

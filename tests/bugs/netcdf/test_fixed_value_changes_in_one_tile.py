@@ -1,19 +1,7 @@
-"""A next leg of tiles whose fixed values have changed in only one tile.
-
-The depth is mended in tile 1, and the model creates its files again, with later times. Readers
-should get a `rewound` that discards nothing, and the stream should go on. It does if tile 1 comes
-first. If tile 0 does, the launch fails with "other values in its fixed arrays than the stream has".
-Tiles that start together come in no fixed order.
-
-Cause: `Outlet::Decide` (bindings/netcdf/layer/outlet.cpp) asks `HasFixed` only of the tile that
-decides for all, and `Outlet::DecideOnce` takes that decision as it is.
-
-Rule: no tile knows the others' fixed values, so every leg of tiles in a stream that has steps
-should begin a new attempt, or else any tile that differs must be able to begin one.
-"""
+"""A next leg of tiles goes on if fixed values have changed in one tile, whichever comes first."""
 
 from lab import Lab, expect, open_bug
-from lab.netcdf_models import firsts, in_stream, launch
+from lab.netcdf_models import firsts, in_stream, launch, stream_of
 
 LEG = """
 def go(number):
@@ -24,7 +12,6 @@ sys.exit(in_turn(lambda: go({first}), lambda: go(1 - {first})))
 """
 
 
-@open_bug("fixed_value_changes_in_one_tile")
 def test_fixed_value_changes_in_one_tile(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     launch(LEG.format(depths=[5, 5], times=[1, 2], first=0)).must()
@@ -32,3 +19,20 @@ def test_fixed_value_changes_in_one_tile(lab: Lab, trigger: bool) -> None:
     expect(ended.code == 0, ended)
     assert firsts(in_stream(cluster)) == [1, 2, 3, 4]
     assert [depth[-1] for depth in in_stream(cluster, "depth")] == [5, 5, 7, 7]
+
+
+@open_bug("fixed_value_changes_under_a_reader")
+def test_fixed_value_changes_under_a_reader(lab: Lab, trigger: bool) -> None:
+    """A reader is half way through the first leg, so no tile begins a new attempt unasked.
+
+    The tile that has changed then comes too late for one. The launch fails, and the next succeeds.
+    """
+    cluster = lab.up("--nodes", 3)
+    launch(LEG.format(depths=[5, 5], times=[1, 2], first=0)).must()
+    cluster.connect().reader(stream_of(), "test").next().release()
+    second = LEG.format(depths=[5, 7], times=[3, 4], first=0 if trigger else 1)
+    ended = launch(second)
+    if ended.code != 0:
+        launch(second).must()
+    assert firsts(in_stream(cluster)) == [2, 3, 4]
+    expect(ended.code == 0, ended)

@@ -1,12 +1,6 @@
-"""Two FMS tiles have different values on the edge that they share, and one is dropped unseen.
+"""Two FMS tiles with different values on the edge that they share fail their launch."""
 
-Cause: `File::AddWithEdges` in bindings/netcdf/layer/file.cpp gives each stretch to the first tile
-that asks, by `Outlet::Takes`, and the other's copy goes nowhere.
-
-Rule: every value that a tile wrote is stored, or is compared with the one that is.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_legs import in_stream, launch
 
 TILES = """
@@ -28,7 +22,6 @@ sys.exit(any([os.waitpid(start(lambda: fms(number)), 0)[1] for number in {order}
 """
 
 
-@open_bug("fms_edges_are_not_compared")
 def test_fms_edges_are_not_compared(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     for time, order in enumerate([[0, 1], [1, 0]]):
