@@ -31,7 +31,8 @@ def elsewhere(tmp_path: Path) -> Iterator[tuple[str, str]]:
 
 
 def archived(store: str = "out/his.zarr") -> list[float]:
-    return list(xarray.open_zarr(store, decode_times=False)["u"].values[:, 0].tolist())
+    saved = xarray.open_zarr(store, decode_times=False)  # type: ignore[no-untyped-call]
+    return list(saved["u"].values[:, 0].tolist())
 
 
 def in_stub(path: str = "his.nc") -> list[float]:
