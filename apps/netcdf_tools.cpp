@@ -37,18 +37,21 @@ Result<std::string> Preloads() {
 
 class DeliverHeld {
  public:
-  static void Define(CLI::App& app) { app.group(""); }
+  void Define(CLI::App& app) { app.group("")->add_flag(kAfterSuccessFlag, has_succeeded_); }
 
-  static Status Run() {
-    return PreloadedLibrary().and_then([](const fs::path& library) -> Status {
+  [[nodiscard]] Status Run() const {
+    return PreloadedLibrary().and_then([&](const fs::path& library) -> Status {
       const fs::path path = library.parent_path() / "sluice/netcdf_layer.so";
       void* const layer = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
       void* const entry = layer != nullptr ? ::dlsym(layer, "sluice_netcdf_deliver") : nullptr;
       if (entry == nullptr) return Fail(Code::kSystem, "cannot load {}", Quoted(path.native()));
-      if (reinterpret_cast<sluice_netcdf_delivery*>(entry)()) return {};
+      if (reinterpret_cast<sluice_netcdf_delivery*>(entry)(has_succeeded_)) return {};
       return Fail(Code::kSystem, "not every record that was held on disk has been sent");
     });
   }
+
+ private:
+  bool has_succeeded_ = false;
 };
 
 class Describe {

@@ -54,5 +54,6 @@ class LayerSession {
 // other runs in a launch, and sends the records in netcdf::HeldFolder.
 void AddLayerCommands(const CommandGroup& group);
 inline constexpr const char* kDeliverHeldCommand = "deliver-held-records";
+inline constexpr const char* kAfterSuccessFlag = "--after-success";
 
 }  // namespace sluice::cli

@@ -98,9 +98,11 @@ bool HasHeldRecords(const netcdf::Settings& settings) {
   return !fs::is_empty(netcdf::HeldFolder(settings), error) && !error;
 }
 
-Result<Child> StartDelivery(LayerSession& session, const netcdf::Settings& settings) {
-  return StartWithLayer(session, settings, {launch::ThisProgram(), kDeliverHeldCommand},
-                        std::nullopt);
+Result<Child> StartDelivery(LayerSession& session, const netcdf::Settings& settings,
+                            bool has_succeeded) {
+  std::vector<std::string> words{launch::ThisProgram(), kDeliverHeldCommand};
+  if (has_succeeded) words.emplace_back(kAfterSuccessFlag);
+  return StartWithLayer(session, settings, std::move(words), std::nullopt);
 }
 
 // They belong to the launch that died, so the command may still go back over them.
@@ -109,7 +111,7 @@ Status DeliverEarlierRecords(netcdf::Settings settings, const netcdf::LaunchFold
   settings.launch = DrawRunName();
   const auto session = LayerSession::Begin(settings);
   if (!session) return Fail(session.error());
-  Result<Child> child = StartDelivery(**session, settings);
+  Result<Child> child = StartDelivery(**session, settings, false);
   if (!child) return Fail(child.error());
   if (const CommandEnd end = AwaitCommand(*child, [] {});
       end.exit_code != kDone || end.was_told_to_stop)
@@ -343,7 +345,7 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
   Attendant attendant(*client, *settings, **session);
   const int exit_code = attendant.Attend(*child);
   if (HasHeldRecords(*settings)) {
-    Result<Child> delivery = StartDelivery(**session, *settings);
+    Result<Child> delivery = StartDelivery(**session, *settings, exit_code == kDone);
     if (!delivery || attendant.Attend(*delivery) != kDone) folder.Spoil();
   }
   const LaunchReport report = ReportOn(folder, *settings, began, exit_code == kDone);

@@ -29,6 +29,9 @@ output to the disk that Sluice is there to spare.
 We first dropped the arrears of any record that a step holds. That forgot a synced overwrite whose rewind had not come yet, and the next
 leg went on behind the old values. The arrears now name such a record.
 
+A rewind by hand lifts the arrears, but it must be newer than they are. So they keep the count of such rewinds that they have seen. A file
+that had no stream could not ask, and learns the count at its first refusal.
+
 PnetCDF's `fill_var_rec` writes a whole variable, but programs call it for all variables before they write any. So it counts only for a
 variable that is then written too, and only at a sync. To count it when a later record begins would refuse a program that fills all its
 records, and then writes them level by level.
@@ -39,6 +42,8 @@ The old rule looked for an exception, a handler or the exit on the stack. Each l
 record that lacks what **all** earlier ones had is put without a seal, whoever closes it. That spares a variable that comes every tenth
 time, which had made us reject "less than the record before". The common coverage travels in the notes, so it outlasts an opening, and
 passes from one dated file to the next. A first record has nothing to be compared with, so the look at the stack stays for it.
+Python's handlers do not show there: in 3.11 and 3.14 the functions that call them are inlined or unnamed. So the layer compares Python's own
+frames with the code of its handlers. That holds back only a record that is not whole.
 
 The seal comes when the process opens another file of Sluice's, or ends with 0. Any open once sufficed, but a failing model writes a dump.
 
@@ -61,6 +66,9 @@ MITgcm defines, writes and syncs one variable after another, so its first record
 Each variable is appended once, and each sync costs an `fdatasync`, for the first record of each file alone. A lock tells a living
 program's record from a dead one's. A tile that has fewer variables than another died in mid-record, and is dropped. If all die at the same
 variable, the step has what the real files have.
+
+The same way serves a file whose unlimited dimension no variable has. To send that at its close would give readers a false step from a
+program that defines its fields later. Only the end of the command tells the two apart.
 
 ## Ranks agree where the real library does
 
@@ -87,3 +95,10 @@ Two ranks may write one element of a small variable between two exchanges, with 
 
 Counts that added up to a variable's size were taken for a whole variable. Now the hash above must be the whole's too. Otherwise the ranks
 gather their runs, and judge copies only once the union is whole.
+
+## PnetCDF's own tests
+
+83 tests and examples of 1.12.3 ran on 3 ranks with `complete = close`: with Debian's library on Open MPI 4.1, and with 1.14.1 on MPICH
+4.3.2. Four that write gigabytes were left out. 52 and 51 passed, with the real file's values wherever a step was put, `i_varn_int64` among them.
+The two MPIs differed only in two programs that fail with the real 1.14.1. `vectors` differs from a real file that is mostly unwritten. The
+others that we read were refused as documented: they create one name twice, change a closed file, call `vard`, or use other names.

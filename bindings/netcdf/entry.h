@@ -35,5 +35,5 @@ typedef int sluice_netcdf_entry(const struct sluice_netcdf_call* call);
 // For a process that ends with 0 by `_exit`, and so runs no handlers.
 typedef void sluice_netcdf_leaving(void);
 // Sends the records that dead programs were holding. Gives false, and says why, if one fails.
-typedef bool sluice_netcdf_delivery(void);
+typedef bool sluice_netcdf_delivery(bool command_has_succeeded);
 // NOLINTEND(modernize-*, readability-identifier-naming, performance-enum-size)

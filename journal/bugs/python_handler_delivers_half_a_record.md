@@ -6,7 +6,7 @@
 
 **Cause.** Python runs both outside the frames that the layer looked for.
 
-**Fix.** The record waits because it is short, whoever closes it. See [short records](../netcdf-records.md#a-short-last-record-waits).
+**Fix.** The record waits because it is short, whoever closes it. For a first record, the layer also looks for a handler among Python's own frames, and for its shutdown. See [short records](../netcdf-records.md#a-short-last-record-waits).
 
 **Test.** [test_python_handler_delivers_half_a_record.py](../../tests/bugs/netcdf/test_python_handler_delivers_half_a_record.py).
 

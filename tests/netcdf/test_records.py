@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import xarray
 from harness import run
-from launching import launch, model, series, stream_of
+from launching import PYTHONS, launch, model, series, stream_of
 from test_tiles import TILES, assert_joined
 
 import sluice
@@ -28,9 +28,11 @@ def follow_advice(said: str) -> None:
 @pytest.mark.parametrize(
     "first",
     [
+        "f = create(); write(f, 0, 1); write(f, 1, 2, 'u'); f.sync(); crash()",
+        "f = create(); write(f, 0, 1); write(f, 1, 2, 'u'); f.close(); crash()",
         "leg([1, 2]); crash()",
     ],
-    ids=["saved"],
+    ids=["synced", "withheld", "saved"],
 )
 def test_a_restart_cannot_blank_a_variable_unasked(client: sluice.Client, first: str) -> None:
     launch(model(first), exits=KILLED)
@@ -42,6 +44,64 @@ def test_a_restart_cannot_blank_a_variable_unasked(client: sluice.Client, first:
     follow_advice(said)
     launch(restart)
     assert series(client, "v") == [1, 2]
+
+
+@pytest.mark.parametrize("records", ["None", "2"])
+def test_a_file_without_a_stream_owes_until_the_advised_rewind(
+    client: sluice.Client, records: str
+) -> None:
+    launch(model("leg([1])"))
+    client.rewind(stream_of(), 0)  # It is older than the values, and lifts nothing.
+    first = f"""
+    f = netCDF4.Dataset("his.nc", "w")
+    f.createDimension("time", {records})
+    u, v = (f.createVariable(name, "f4", "time") for name in "uv")
+    u[0] = 1; f.sync(); crash()
+    """
+    launch(model(first), exits=KILLED)
+    restart = model(f"{REOPEN}f['v'][0] = 2; f.close()")
+    launch(restart, exits=1)
+    follow_advice(launch(restart, exits=1))
+    launch(restart)
+    assert series(client, "v") == [2]
+
+
+@pytest.mark.parametrize("records", [1, 2])
+def test_a_synced_record_that_no_restart_writes_can_be_given_up(
+    client: sluice.Client, records: int
+) -> None:
+    first = f"f = create(); [write(f, n, n) for n in range({records})]; f.sync(); crash()"
+    launch(model(first), rules="complete = next", exits=KILLED)
+    restart = model(f"{REOPEN}f.close()")
+    follow_advice(launch(restart, exits=1))
+    launch(restart)
+    assert len(series(client)) == records - 1
+
+
+GRID = """
+def grid(path, height):
+    with netCDF4.Dataset(path, "w") as f:
+        f.createDimension("time", None)
+        f.createVariable("height", "f4")[...] = height
+"""
+
+
+def test_files_that_never_use_their_unlimited_dimension(client: sluice.Client) -> None:
+    program = f"{GRID}for n in range(5): grid(f'his{{n}}.nc', n)"
+    launch(model(program), rules=f"stream = {stream_of()}")
+    assert series(client, "height") == [0, 1, 2, 3, 4]
+    launch(model("f = netCDF4.Dataset('his3.nc'); assert f['height'][...] == 3"))
+    launch(model("assert len(netCDF4.Dataset('his3.nc').dimensions['time']) == 0"))
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_grid_that_gets_its_fields_later(client: sluice.Client, crashes: bool) -> None:
+    grid = f"{GRID}grid('his.nc', 7)\n"
+    if crashes:
+        launch(model(grid + "crash()"), exits=KILLED)
+    fields = f"{REOPEN}f.createVariable('u', 'f4', 'time')[:] = [1, 2]; f.close()"
+    launch(model(grid * (not crashes) + fields))
+    assert (series(client, "u"), series(client, "height")) == ([1, 2], [7, 7])
 
 
 def test_a_rewound_record_is_still_owed_at_the_next_opening(client: sluice.Client) -> None:
@@ -147,3 +207,35 @@ def test_a_short_last_record_goes_by_the_code_of_a_bare_exit(
     program = f"with create() as f: write(f, 0, 1); write(f, 1, 2, 'u')\nos._exit({code})"
     launch(model(program), exits=code)
     assert series(client) == [1, 2][: 2 - code]
+
+
+@pytest.mark.parametrize("python", PYTHONS)
+@pytest.mark.parametrize(
+    "end",
+    [
+        "atexit.register(f.close); sys.exit(3)",
+        "signal.signal(15, lambda *_: (f.close(), sys.exit(3))); os.kill(os.getpid(), 15)",
+    ],
+    ids=["atexit", "signal"],
+)
+@pytest.mark.parametrize("names", ["u", "uv"])
+def test_a_handler_of_python_closes_a_first_record(
+    client: sluice.Client, python: Path, end: str, names: str
+) -> None:
+    late = "f.createVariable('late', 'f4')"  # So that even a whole record waits for the close.
+    program = model(f"f = create(); {late}; write(f, 0, 1, {names!r}); {end}")
+    launch([python, *program[1:]], exits=3)
+    assert series(client) == [1] * (names == "uv")
+
+
+def test_the_last_record_may_be_written_again_unchanged(client: sluice.Client) -> None:
+    launch(model("with create() as f: write(f, 0, 1); write(f, 0, 1); write(f, 1, 2)"))
+    assert series(client, "u") == [1, 2]
+
+
+def test_a_held_record_that_repeats_the_last_leg(client: sluice.Client) -> None:
+    launch(mitgcm("[1, 2]"))
+    assert "held" not in launch(mitgcm("[2]", "crash()"), exits=1).replace(str(Path.cwd()), "")
+    launch(mitgcm("[2]", "import ctypes; ctypes.CDLL(None).exit(0)"))
+    launch(mitgcm("[2, 3]"))
+    assert_joined(client, [1, 2, 3])

@@ -162,3 +162,15 @@ def test_independent_writes_by_two_clocks_need_a_call_between(client: sluice.Cli
     assert series(client) == []
     launch(command("call('sync_numrecs', program.file)"))
     assert series(client) == [7]
+
+
+def test_the_attributes_of_rank_0_stand(client: sluice.Client) -> None:
+    calls = """
+call("redef", program.file)
+call("put_att_text", program.file, -1, b"host", ctypes.c_int64(1), str(RANK).encode())
+call("enddef", program.file)
+put(1, 500 * RANK, 500 * RANK + 500)
+call("close", program.file)
+"""
+    launch(ranks(2, "-c", MODEL + calls))
+    assert steps_of(client, stream_of())[1].attrs["host"] == "0"

@@ -34,6 +34,7 @@ struct Orphan {
 
   // The same for all tiles of a record.
   [[nodiscard]] std::string Group() const {
+    if (!state.header.record_dimension) return path;
     const fs::path file = JoinedPath(state.path);
     return state.launch + (JoinedFolder(file.parent_path()) / file.filename()).native();
   }
@@ -69,13 +70,13 @@ Status Deliver(Process& process, const Orphan& orphan) {
   if (Status ready = (*place)->Prepare(nullptr); !ready) return ready;
   HeldSkeleton skeleton(std::move(**contents));
   File file(std::move(**place), skeleton, nullptr);
-  const Status sent = file.Begin().and_then([&] { return file.Close(false); });
+  const Status sent = file.Begin().and_then([&] { return file.Close(Trouble::kNone); });
   file.place().NoteClosed();
   return sent;
 }
 
 // Gives whether nothing has failed.
-Result<bool> DeliverAll(Process& process) {
+Result<bool> DeliverAll(Process& process, bool has_succeeded) {
   const fs::path folder = HeldFolder(process.settings());
   if (Status own = CheckOwn(folder); !own) return Fail(own.error());
   std::vector<Orphan> orphans;
@@ -85,11 +86,16 @@ Result<bool> DeliverAll(Process& process) {
     Result<std::optional<HeldRecord::Contents>> contents = ReadIfOrphan(entry.path());
     if (!contents) return Fail(contents.error());
     if (!*contents) continue;
+    // A restart may yet give records to a file that has none.
+    if ((*contents)->state.is_whole && !(*contents)->state.header.record_dimension &&
+        !has_succeeded)
+      continue;
     const Orphan& orphan =
         orphans.emplace_back(Orphan{entry.path(), std::move((*contents)->state)});
     std::size_t& most = most_variables[orphan.Group()];
     most = std::max(most, orphan.state.header.variables.size());
   }
+  std::ranges::sort(orphans, {}, [](const Orphan& orphan) { return orphan.state.saved_at; });
   bool is_sound = true;
   for (const Orphan& orphan : orphans) {
     // Its program died while it was still writing that record.
@@ -105,8 +111,8 @@ Result<bool> DeliverAll(Process& process) {
         sent.error().code == Code::kConflict && orphan.state.launch == process.settings().launch;
     if (is_refused) Discard(orphan);
     is_sound = false;
-    Say(fmt::format("the synced first record of {} cannot be sent: {}{}", Quoted(orphan.state.path),
-                    sent.error().message,
+    Say(fmt::format("the record that was held for {} cannot be sent: {}{}",
+                    Quoted(orphan.state.path), sent.error().message,
                     is_refused ? ""
                                : fmt::format(". The next launch tries again. To give it up: rm {}",
                                              ShellWord(orphan.path.native()))));
@@ -119,12 +125,12 @@ Result<bool> DeliverAll(Process& process) {
 }  // namespace sluice::netcdf
 
 // NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" SLUICE_API bool sluice_netcdf_deliver() {
+extern "C" SLUICE_API bool sluice_netcdf_deliver(bool has_succeeded) {
   using namespace sluice;
   const Result<netcdf::Process*> process = netcdf::Process::This();
   if (!process || *process == nullptr) return false;
   (*process)->LimitPatience(kDefaultTimeout);  // The job may be ending, and its cluster with it.
-  const Result<bool> is_sound = netcdf::DeliverAll(**process);
+  const Result<bool> is_sound = netcdf::DeliverAll(**process, has_succeeded);
   if (!is_sound) netcdf::Say(is_sound.error().message);
   (*process)->End(true);
   return is_sound.value_or(false);

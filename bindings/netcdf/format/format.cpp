@@ -338,11 +338,11 @@ int Sync(int id) {
 }
 
 int Close(int id, void* /*memory*/) {
-  const bool may_be_failing = ThreadMayBeFailing();
+  const Trouble trouble = TroubleOfThread();
   return Changing<InChild::kLosesNothing>(id, [&](Diverted& open) {
     int status = open.real.is_defining() ? open.real.EndDefinitions(open.IsKept()) : NC_NOERR;
     if (status == NC_NOERR || status == NC_ENOTINDEFINE)
-      status = open.Answer(open.file.Close(may_be_failing));
+      status = open.Answer(open.file.Close(trouble));
     const int closed = TheFormat().library->close(open.real.id());
     open.file.place().NoteClosed();
     TheFormat().files.erase(id);

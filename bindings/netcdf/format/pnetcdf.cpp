@@ -425,13 +425,13 @@ void SetIndependent(Diverted& open) {
 }
 
 int Close(void* file) {
-  const bool may_be_failing = ThreadMayBeFailing();
+  const Trouble trouble = TroubleOfThread();
   return With(file, [&](Diverted& open) {
     const Driver& real = open.real.driver();
     int status = open.is_defining ? real.enddef(file) : NC_NOERR;
     // ncmpi_copy_att goes to the driver of the file that it copies from.
     open.file.NoteDefinition();
-    if (status == NC_NOERR) status = open.Answer(open.file.Close(may_be_failing));
+    if (status == NC_NOERR) status = open.Answer(open.file.Close(trouble));
     // PnetCDF drops the requests that nobody has waited for.
     if (open.requests.size() > 0) status = FirstFailure(status, kStillPending);
     const Place place = open.file.place();

@@ -5,7 +5,8 @@
 namespace sluice::netcdf {
 
 void Arrears::Add(std::uint64_t record, Coverage coverage) {
-  if (!debts.empty() && debts.back().end == record && debts.back().coverage == coverage) {
+  if (!debts.empty() && debts.back().end == record && !debts.back().was_discarded &&
+      debts.back().coverage == coverage) {
     ++debts.back().end;
   } else {
     debts.push_back({record, record + 1, std::move(coverage)});

@@ -16,6 +16,7 @@ struct Arrears {
     std::uint64_t first = 0;  // Records.
     std::uint64_t end = 0;
     Coverage coverage;
+    bool was_discarded = false;  // The program itself has gone back to before it.
     bool operator==(const Debt&) const = default;
   };
 
@@ -31,6 +32,9 @@ struct Arrears {
   std::vector<Debt> debts{};
   // The first record that was written again and synced, while its step still has the old values.
   std::optional<std::uint64_t> outdated{};
+  // The rewinds by hand since the last leg began, as of these debts. A further one lifts them. None
+  // if the file had no stream yet.
+  std::optional<std::uint64_t> rewinds{};
   bool is_blank = false;   // It is closed, and no record has ever been written to it.
   bool is_hollow = false;  // It is one step, and its skeleton has not even the fill values.
 };

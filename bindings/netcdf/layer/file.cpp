@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "layer/unwinding.h"
-
 namespace sluice::netcdf {
 namespace {
 
@@ -40,12 +38,14 @@ File::~File() {
 Status File::Begin() {
   const Status begun =
       Agreed(place_.access() == Place::Access::kCreate ? place_.ReplaceOldFile() : Resume())
+          .and_then([&] { return HeedRewinds(); })
           .and_then([&] { return FillSkeleton(); })
-          .and_then([&] { return ResumeHeldRecord(); })
+          .and_then([&] { return Agreed(ResumeHeldRecord()); })
           .and_then([&] {
             if (place_.access() != Place::Access::kChange) return Status();
             Arrears open = arrears_;
             open.is_blank = false;
+            if (open.debts.empty() && !open.outdated) open.rewinds.reset();
             open.is_hollow = open.is_hollow && !shares_;
             return Agreed(NoteUnsent(open));
           });
@@ -57,25 +57,25 @@ Status File::Resume() {
   if (place_.view() != nullptr) records_ = place_.view()->Records();
   const Stub& stub = place_.stub();
   arrears_ = Decode<Arrears>(place_.unsent()).value_or(Arrears());
+  if (Status bound = stub.stream.empty() ? Status() : Bind(); !bound) return bound;
+  const std::optional<Outlet::Extent> extent =
+      outlet_ != nullptr ? outlet_->extent() : std::nullopt;
   // Ranks of 0.6.0 did not note that they had kept the values of a file that is one step.
   const bool may_be_hollow = !IsOneStep() || arrears_.is_hollow || !stub.stream.empty();
   for (std::size_t id = 0; id < fixed_.size(); ++id) {
     if (id >= stub.kept_variables) {
       if (may_be_hollow && !stub.is_beside_file && !header_.variables[id].has_records)
         hollow_.insert(id);
-    } else if (!shares_ && (!IsOneStep() || stub.stream.empty())) {
+    } else if (!shares_ && (!IsOneStep() || !extent)) {
       if (Status loaded = LoadFixed(id); !loaded) return loaded;
     }
   }
-  if (stub.stream.empty()) return {};
-  if (Status bound = Bind(); !bound) return bound;
-  const std::optional<Outlet::Extent>& extent = outlet_->extent();
   if (!extent) return {};
   sent_end_ = next_ = extent->records;
   arrears_.DropBefore(next_);
   arrears_.Pay(Arrears::kFixed, {fixed_.size()});
   first_step_ = extent->first_step;
-  if (!IsOneStep()) records_ = next_;
+  if (header_.RecordVariables() > 0) records_ = next_;
   definitions_at_opening_ = definitions_;
   const Note* const last = outlet_->LastNote();
   if (last == nullptr) return {};
@@ -176,6 +176,13 @@ Result<bool> File::WriteFixed(std::size_t id, Slab slab, Memory<const std::byte>
   const Variable& variable = header_.variables[id];
   if (id < frozen_ || (IsOneStep() && first_step_)) {
     if (id < frozen_ && fixed_[id].touched() && fixed_[id].Has(variable, slab, from)) return true;
+    if (IsOneStep() && !has_begun_) {
+      return Fail(
+          Refuse({Code::kConflict,
+                  fmt::format("{} is written after the file has left as one step. Write all "
+                              "of it before its first close, or write another file",
+                              Quoted(variable.name))}));
+    }
     return Fail(
         Refuse({Code::kConflict,
                 fmt::format("{} gets other values after a step has carried it. If the program "
@@ -193,7 +200,9 @@ Result<bool> File::WriteRecord(std::uint64_t index, std::size_t id, Slab slab,
   const Variable& variable = header_.variables[id];
   if (index < next_) {
     std::optional<Values> sent = Remembered(index, id);
-    const bool is_same = sent && sent->Has(variable, slab, from);
+    const bool is_flying = !shares_ && has_begun_ && index + 1 == next_ && id < flying_.size();
+    const bool is_same =
+        sent ? sent->Has(variable, slab, from) : is_flying && flying_[id].Has(variable, slab, from);
     if (outlet_->IsUnderWay()) return is_same ? Result<bool>(true) : Fail(LateWrite(index, id));
     if (is_same && IsSmall(variable))
       return NoteEcho(index, id, slab, from).map([] { return true; });
@@ -463,7 +472,7 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
   const Result<bool> is_repeat = next_ == 0 && !first_step_ ? outlet_->EndsWith(note) : false;
   if (!is_repeat) return Fail(is_repeat.error());
   if (*is_repeat) {
-    ++next_;
+    arrears_.DropBefore(++next_);
     return {};
   }
   // A program may close a file as it exits, after the outlet has ended.
@@ -579,6 +588,9 @@ Status File::Save(Occasion occasion) {
       saved = Agreed(Send(fixed_, is_in_doubt, false));
     }
   }
+  // Only its stream can tell whether the user has given up what the file owes.
+  if (saved && occasion == Occasion::kClose && outlet_ == nullptr && !arrears_.debts.empty())
+    saved = Agreed(Bind()).and_then([&] { return HeedRewinds(); });
   saved = saved.and_then([&] { return first_step_ ? ReloadFixed() : Status(); })
               .and_then([&] { return Agreed(KeepFixed()); })
               .and_then([&] { return Agreed(has_begun_ ? outlet_->Flush() : Status()); })
@@ -599,12 +611,15 @@ Status File::Sync() {
   return {};
 }
 
-Status File::Close(bool thread_may_be_failing) {
-  may_be_failing_ = place_.process().MayBeFailing(thread_may_be_failing);
-  if (shares_) may_be_failing_ = shares_->team().FirstThat(may_be_failing_).has_value();
-  // A handler often ends by `_exit`, after which nothing could deliver a whole record.
+Status File::Close(Trouble trouble) {
+  const auto for_any = [&](bool holds) {
+    return shares_ ? shares_->team().FirstThat(holds).has_value() : holds;
+  };
+  may_be_failing_ = for_any(place_.process().MayBeFailing(trouble != Trouble::kNone));
+  // A handler closes a whole record on purpose, and often ends the program at once.
   may_lack_variables_ = may_be_failing_ && !IsHeldOnDisk() &&
-                        (shares_ || !(place_.was_opened_in_failure() || IsInSignalHandler()));
+                        (shares_ || !place_.was_opened_in_failure()) &&
+                        for_any(place_.process().MayBeFailing(trouble == Trouble::kUnwinding));
   const auto compare = [&] {
     const Status same = has_begun_ ? outlet_->CompareEdges() : Status();
     return same ? same : Break(same.error());
@@ -619,14 +634,16 @@ Status File::Close(bool thread_may_be_failing) {
 void File::TellWhatIsUnsent() {
   const Note* const last = outlet_ != nullptr ? outlet_->LastNote() : nullptr;
   const std::string skeleton = Quoted(place_.SkeletonPath().native());
+  if (const auto lost = outlet_ != nullptr ? FirstLostRecord() : std::nullopt) {
+    return place_.Tell(kUnsent, Weight::kFailure,
+                       fmt::format("lacks what an earlier launch had synced of record {}, counting "
+                                   "from 0. Restart from an earlier checkpoint. {}",
+                                   *lost, AdviceToGiveUp()));
+  }
   if (last == nullptr && next_ > 0) return place_.Tell(kUnsent, Weight::kNone);  // A repeat.
   if (last == nullptr) {
     const bool expects_none = was_written_ && header_.RecordVariables() == 0;
-    if (!arrears_.debts.empty()) {
-      return place_.Tell(kUnsent, Weight::kFailure,
-                         "has no record, though an earlier launch had written to it. Restart from "
-                         "its beginning");
-    }
+    if (held_ && IsGridAlone()) return place_.Tell(kUnsent, Weight::kNone);
     return place_.Tell(kUnsent, expects_none ? Weight::kFailure : Weight::kWarning,
                        "had no record, so no step was put. The rest of it is in " + skeleton);
   }

@@ -10,6 +10,7 @@
 #include "layer/layout.h"
 #include "layer/place.h"
 #include "layer/shares.h"
+#include "layer/unwinding.h"
 
 namespace sluice::netcdf {
 
@@ -60,7 +61,7 @@ class File {
   [[nodiscard]] Status Sync();
   // What only the close completes waits until the program has survived, if that may be failing, or
   // if the last record lacks what all earlier ones had.
-  [[nodiscard]] Status Close(bool thread_may_be_failing);
+  [[nodiscard]] Status Close(Trouble trouble);
   // For a file that is not closed. It does not use the skeleton.
   void Abandon();
 
@@ -111,6 +112,7 @@ class File {
 
   [[nodiscard]] bool HoldsFirstRecord() const;
   [[nodiscard]] bool IsHeldOnDisk() const;
+  [[nodiscard]] bool IsGridAlone() const;
   [[nodiscard]] Status TakeHeldRecord(bool creates);
   [[nodiscard]] Status ResumeHeldRecord();
   [[nodiscard]] Status SaveHeldRecord(Occasion occasion);
@@ -119,6 +121,10 @@ class File {
   [[nodiscard]] static NotedCoverage CoverageIn(const Note& note);
   [[nodiscard]] Coverage CoverageOf(std::uint64_t index, Record& record);
   [[nodiscard]] Coverage UsualCoverage(const Coverage& own) const;
+  [[nodiscard]] std::uint64_t RewindsByHand() const;
+  [[nodiscard]] Status HeedRewinds();
+  [[nodiscard]] std::string AdviceToGiveUp() const;
+  [[nodiscard]] std::optional<std::uint64_t> FirstLostRecord() const;
   [[nodiscard]] Status CheckNoGap(std::uint64_t index);
   [[nodiscard]] Status CheckNothingIsBlanked(Record& record, Coverage coverage);
   [[nodiscard]] Arrears ArrearsAfterRewind() const;
@@ -171,6 +177,7 @@ class File {
   Arrears doubts_;                              // Records that no reader has been given yet.
   std::optional<HeldRecord> held_;
   std::set<std::size_t> unheld_;  // Variables that have been written since that was saved.
+  bool has_heeded_rewinds_ = false;
   Record flying_;
   Record spare_;
   bool has_warned_ = false;

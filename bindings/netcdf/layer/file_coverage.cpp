@@ -50,15 +50,54 @@ Status File::CheckNoGap(std::uint64_t index) {
                                     index, records_)}));
 }
 
+std::uint64_t File::RewindsByHand() const {
+  return !has_begun_ && outlet_->was_rewound() ? outlet_->channel().standing().rewinds : 0;
+}
+
+// If the file had no stream, a rewind may be older than its debts, and counts only after a refusal.
+// But one tile's refusal stops the others, so they take any.
+Status File::HeedRewinds() {
+  if (outlet_ == nullptr || place_.access() != Place::Access::kChange ||
+      (arrears_.debts.empty() && !arrears_.outdated) || std::exchange(has_heeded_rewinds_, true)) {
+    return {};
+  }
+  std::uint64_t rewinds = RewindsByHand();
+  if (shares_) shares_->team().Max({&rewinds, 1});
+  if (rewinds > 0 && (arrears_.rewinds ? *arrears_.rewinds != rewinds : tile_.count > 1)) {
+    arrears_.debts.clear();
+    arrears_.outdated.reset();
+    return {};
+  }
+  Arrears stored = Decode<Arrears>(place_.unsent()).value_or(Arrears());
+  stored.rewinds = arrears_.rewinds = rewinds;
+  return Agreed(NoteUnsent(stored));
+}
+
+std::string File::AdviceToGiveUp() const {
+  const Step step = first_step_ ? *first_step_ + next_ : outlet_->EndOfStream();
+  return fmt::format("To give up the old values, and any steps from {} on: sluice rewind {} {}",
+                     step, ShellWord(outlet_->stream()), step);
+}
+
+// A crash may drop half a record, but not one that was synced with all that the others have.
+std::optional<std::uint64_t> File::FirstLostRecord() const {
+  if (arrears_.outdated) return arrears_.outdated;
+  for (const Arrears::Debt& debt : arrears_.debts) {
+    if (debt.was_discarded) continue;
+    if (!first_step_) return 0;
+    if (!debt.coverage.LackOf(UsualCoverage(debt.coverage))) return debt.first;
+  }
+  return std::nullopt;
+}
+
 Status File::CheckNothingIsBlanked(Record& record, Coverage coverage) {
+  if (Status heeded = HeedRewinds(); !heeded) return heeded;
   const auto refuse = [&](const std::string& what, std::size_t id) {
-    const Step step = first_step_ ? *first_step_ + next_ : outlet_->EndOfStream();
     return Fail(Code::kConflict,
                 "only part of {} is written again, so values of {} would become fill values. A "
                 "step cannot be changed, but only replaced as by a restart, which writes all of "
-                "it. Nothing was discarded. To give up the old values, and any steps from {} on: "
-                "sluice rewind {} {}",
-                what, Quoted(header_.variables[id].name), step, ShellWord(outlet_->stream()), step);
+                "it. Nothing was discarded. {}",
+                what, Quoted(header_.variables[id].name), AdviceToGiveUp());
   };
   for (const Coverage* const old : arrears_.Of(Arrears::kFixed)) {
     if (const auto id = CoverageOf(0, fixed_).LackOf(*old)) return refuse("the file", *id);
@@ -85,6 +124,7 @@ Arrears File::ArrearsAfterRewind() const {
   for (std::uint64_t index = next_; index < sent_end_; ++index) {
     if (const Note* const note = NoteOf(index)) arrears.Add(index, CoverageIn(*note).own);
   }
+  for (Arrears::Debt& debt : arrears.debts) debt.was_discarded = true;
   return arrears;
 }
 
@@ -110,6 +150,8 @@ Status File::NoteArrears(Occasion occasion) {
     now.Pay(Arrears::kFixed, coverage);
     now.Add(Arrears::kFixed, std::move(coverage));
   }
+  now.rewinds.reset();
+  if (outlet_ != nullptr && (!now.debts.empty() || now.outdated)) now.rewinds = RewindsByHand();
   return Agreed(NoteUnsent(now));
 }
 

@@ -1,4 +1,6 @@
-// What a File does with the first record of MITgcm, which looks whole after each of its variables.
+// What a File does with values that must be safe before it can tell whether they are a whole step.
+// The first record of MITgcm looks whole after each of its variables. And a closed file with an
+// unlimited dimension that no variable has is one step, unless its launch adds such variables.
 #include "layer/file.h"
 
 namespace sluice::netcdf {
@@ -13,14 +15,27 @@ bool File::IsHeldOnDisk() const {
          IsWhole(open_.begin()->second);
 }
 
+bool File::IsGridAlone() const {
+  return !shares_ && !IsOneStep() && header_.RecordVariables() == 0 && !first_step_ &&
+         std::ranges::any_of(fixed_, &Values::touched);
+}
+
 Status File::TakeHeldRecord(bool creates) {
   return HeldRecord::Take(HeldFolder(place_.process().settings()) / place_.stub().id, creates)
       .map([&](std::optional<HeldRecord> taken) { held_ = std::move(taken); });
 }
 
 Status File::ResumeHeldRecord() {
-  if (shares_ || place_.access() != Place::Access::kChange || !IsOfMitgcm(header_)) return {};
-  if (Status taken = TakeHeldRecord(false); !taken || !held_ || next_ > 0) return taken;
+  const bool may_be_grid = !IsOneStep() && header_.RecordVariables() == 0;
+  if (place_.access() != Place::Access::kChange || (shares_ && shares_->team().rank() > 0))
+    return {};
+  if (!may_be_grid && !IsOneStep() && !IsOfMitgcm(header_)) return {};
+  if (Status taken = TakeHeldRecord(false); !taken || !held_ || next_ > 0 || IsOneStep())
+    return taken;
+  if (may_be_grid || shares_) {
+    std::exchange(held_, std::nullopt)->Remove();  // The close writes it anew, if need be.
+    return {};
+  }
   return held_->Read().and_then([&](const HeldRecord::Contents& contents) -> Status {
     for (const auto& [id, values] : contents.values) {
       if (id >= fixed_.size()) continue;
@@ -41,7 +56,8 @@ Status File::SaveHeldRecord(Occasion occasion) {
   if (held_ && (next_ > 1 || (occasion == Occasion::kClose && doubts_.debts.empty())))
     std::exchange(held_, std::nullopt)->Remove();
   const auto first = open_.find(0);
-  if (shares_ || !HoldsFirstRecord() || first == open_.end()) return {};
+  const bool is_grid = occasion == Occasion::kClose && IsGridAlone();
+  if (!is_grid && (shares_ || !HoldsFirstRecord() || first == open_.end())) return {};
   for (std::size_t id = 0; !held_ && id < fixed_.size(); ++id) {
     if (fixed_[id].touched()) unheld_.insert(id);  // An earlier opening may have written it.
   }
@@ -53,8 +69,11 @@ Status File::SaveHeldRecord(Occasion occasion) {
     if (variable.has_records && !values.whole()) continue;
     if (Status added = held_->Add(id, values.All(variable)); !added) return added;
   }
-  return held_->Save(
-      {place_.stub().path, place_.process().settings().launch, header_, IsWhole(first->second)});
+  HeldRecord::State state{place_.stub().path, place_.process().settings().launch, header_,
+                          is_grid || IsWhole(first->second),
+                          std::chrono::system_clock::now().time_since_epoch().count()};
+  if (is_grid) state.header.record_dimension.reset();
+  return held_->Save(std::move(state));
 }
 
 }  // namespace sluice::netcdf

@@ -33,20 +33,27 @@ Status File::FillSkeleton() {
   return hollow.empty() ? Status() : Agreed(skeleton_.Sync());
 }
 
-// PnetCDF copies an attribute without a word to the file that gets it.
+// PnetCDF copies an attribute without a word to the file that gets it. And where the ranks give one
+// different values, as their own clocks, it writes those of rank 0.
 Status File::RefreshAttributes() {
   if (!shares_ || !skeleton_.MayChangeUnseen()) return {};
   Result<Header> now = skeleton_.Describe();
   if (Status read = Agreed(now.map([](const Header&) {})); !read) return read;
-  const auto take = [&](std::vector<Attribute>& own, std::vector<Attribute>& newer) {
-    if (own == newer) return;
-    own = std::move(newer);
+  std::vector<std::vector<Attribute>> all;
+  for (Variable& variable : now->variables) all.push_back(std::move(variable.attributes));
+  all.push_back(std::move(now->attributes));
+  const Bytes own = Encode(all);
+  const std::uint64_t hash = ChecksumOf(own) >> 1U;
+  std::array<std::uint64_t, 2> ends{hash, INT64_MAX - hash};
+  shares_->team().Max(ends);
+  if (ends[0] + ends[1] != INT64_MAX)
+    all = Decode<decltype(all)>(shares_->team().Broadcast(own)).value();
+  for (std::size_t id = 0; id < all.size(); ++id) {
+    auto& kept = id + 1 < all.size() ? header_.variables.at(id).attributes : header_.attributes;
+    if (kept == all[id]) continue;
+    kept = std::move(all[id]);
     layout_.reset();
-    is_kept_ = false;
-  };
-  take(header_.attributes, now->attributes);
-  for (std::size_t id = 0; id < header_.variables.size(); ++id)
-    take(header_.variables[id].attributes, now->variables[id].attributes);
+  }
   return {};
 }
 
@@ -80,9 +87,12 @@ Status File::Exchange() {
   was_written_ = was_written_ || news->has_fixed || !news->writes.empty();
   if (news->has_fixed) {
     if (IsOneStep() && first_step_) {
-      return Break({Code::kConflict,
-                    "it is written to after it has left as one step. Give the rule complete = "
-                    "close, so that no sync sends it"});
+      return Break(
+          {Code::kConflict,
+           fmt::format("it is written to after it has left as one step. {}",
+                       has_begun_
+                           ? "Give the rule complete = close, so that no sync sends it"
+                           : "Write all of it before its first close, or write another file")});
     }
     must_reload_ = was_fixed_written_ = true;
     is_kept_ = false;

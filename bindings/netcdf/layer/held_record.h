@@ -1,5 +1,5 @@
-// A first record that a sync could not send, since its program may yet define more variables. It is
-// kept on disk until it has left, so that `sluice run` can send it if the program dies.
+// A first record that a sync or close could not send, since its program may yet define more
+// variables. It is kept on disk until it has left, so that `sluice run` can send it in the end.
 #pragma once
 
 #include <map>
@@ -18,6 +18,7 @@ class HeldRecord {
     std::string launch{};
     Header header{};
     bool is_whole = false;
+    std::int64_t saved_at = 0;  // The files of one stream are sent in this order.
   };
   struct Contents {
     State state;

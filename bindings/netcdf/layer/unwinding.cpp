@@ -1,10 +1,14 @@
 #include "layer/unwinding.h"
 
 #include <gnu/lib-names.h>
+#include <unistd.h>
 #include <unwind.h>
 
-#include <cstdint>
+#include <algorithm>
+#include <csignal>
 #include <initializer_list>
+#include <memory>
+#include <vector>
 
 #include "layer/symbols.h"
 
@@ -24,6 +28,14 @@ struct Python {
     find(from_sys, "PySys_GetObject");
     find(drop, "Py_DecRef");
     find(none, "_Py_NoneStruct");
+    find(truth, "_Py_TrueStruct");
+    find(take_error, "PyErr_Fetch");
+    find(put_error, "PyErr_Restore");
+    find(clear_error, "PyErr_Clear");
+    find(item, "PyDict_GetItemString");
+    find(attribute, "PyObject_GetAttrString");
+    find(call, "PyObject_CallMethod");
+    find(frame, "PyEval_GetFrame");
     is_here = find.missing() == nullptr;
   }
 
@@ -34,15 +46,57 @@ struct Python {
   void (*handled)(void**, void**, void**) = nullptr;
   void* (*from_sys)(const char*) = nullptr;
   void (*drop)(void*) = nullptr;
+  void (*take_error)(void**, void**, void**) = nullptr;
+  void (*put_error)(void*, void*, void*) = nullptr;
+  void (*clear_error)() = nullptr;
+  void* (*item)(void*, const char*) = nullptr;
+  void* (*attribute)(void*, const char*) = nullptr;
+  void* (*call)(void*, const char*, const char*, ...) = nullptr;
+  void* (*frame)() = nullptr;
   void* none = nullptr;
+  void* truth = nullptr;
   bool is_here = false;
 };
 
-bool PythonMayBeFailing() {
+// Python runs its handlers from its own loop, so only its own frames show them. This runs no code
+// of Python, which might take a signal and lose its exception.
+bool PythonIsHandling(const Python& python) {
+  using Owned = std::unique_ptr<void, void (*)(void*)>;
+  const auto owned = [&](void* object) {
+    python.clear_error();
+    return Owned(object, python.drop);
+  };
+  const auto attribute = [&](void* object, const char* name) {
+    return owned(object != nullptr && object != python.none ? python.attribute(object, name)
+                                                            : nullptr);
+  };
+  void* const modules = python.from_sys("modules");
+  if (modules == nullptr || ::gettid() != ::getpid()) return false;
+  // It is set just before the handlers of `atexit` run.
+  if (attribute(python.item(modules, "threading"), "_SHUTTING_DOWN").get() == python.truth)
+    return true;
+
+  std::vector<void*> codes;  // Their handlers keep them.
+  void* const signals = python.item(modules, "_signal");
+  for (int number = 1; signals != nullptr && number < SIGRTMIN; ++number) {
+    Owned handler = owned(python.call(signals, "getsignal", "i", number));
+    if (Owned inner = attribute(handler.get(), "func")) handler = std::move(inner);  // A partial.
+    if (const Owned code = attribute(handler.get(), "__code__")) codes.push_back(code.get());
+  }
+  Owned caller = owned(nullptr);
+  for (void* frame = codes.empty() ? nullptr : python.frame(); frame != nullptr;
+       frame = caller.get()) {
+    if (std::ranges::count(codes, attribute(frame, "f_code").get()) > 0) return true;
+    caller = attribute(frame, "f_back");
+  }
+  return false;
+}
+
+Trouble TroubleOfPython() {
   static const Python kPython;
-  if (!kPython.is_here) return false;
-  if (kPython.is_finalizing() != 0) return true;
-  if (kPython.this_thread() == nullptr) return false;
+  if (!kPython.is_here) return Trouble::kNone;
+  if (kPython.is_finalizing() != 0) return Trouble::kUnwinding;
+  if (kPython.this_thread() == nullptr) return Trouble::kNone;
   const auto is_some = [](const void* object) {
     return object != nullptr && object != kPython.none;
   };
@@ -55,17 +109,23 @@ bool PythonMayBeFailing() {
   const bool is_failing = is_some(value) || (is_some(kPython.from_sys("last_value")) &&
                                              !is_some(kPython.from_sys("ps1")));
   for (void* const object : {type, value, trace}) kPython.drop(object);
+  kPython.take_error(&type, &value, &trace);
+  const bool is_handling = !is_failing && PythonIsHandling(kPython);
+  kPython.put_error(type, value, trace);
   kPython.unlock(state);
-  return is_failing;
+  if (is_failing) return Trouble::kUnwinding;
+  return is_handling ? Trouble::kHandling : Trouble::kNone;
 }
 
 // The layer may have a C++ library of its own, so it asks the program's.
-bool HasExceptionUnderWay() {
+Trouble TroubleOfCpp() {
   int (*uncaught)() = nullptr;
-  Symbols(RTLD_DEFAULT)(uncaught, "_ZSt19uncaught_exceptionsv");
   const void* (*caught)() = nullptr;
-  Symbols(RTLD_DEFAULT)(caught, "__cxa_current_exception_type");
-  return (uncaught != nullptr && uncaught() > 0) || (caught != nullptr && caught() != nullptr);
+  Symbols find(RTLD_DEFAULT);
+  find(uncaught, "_ZSt19uncaught_exceptionsv");
+  find(caught, "__cxa_current_exception_type");
+  if (uncaught != nullptr && uncaught() > 0) return Trouble::kUnwinding;
+  return caught != nullptr && caught() != nullptr ? Trouble::kHandling : Trouble::kNone;
 }
 
 struct Callers {
@@ -92,11 +152,10 @@ Callers FindCallers() {
 
 }  // namespace
 
-bool ThreadMayBeFailing() {
+Trouble TroubleOfThread() {
   const Callers callers = FindCallers();
-  return callers.exit || callers.signal || HasExceptionUnderWay() || PythonMayBeFailing();
+  if (callers.signal) return Trouble::kHandling;
+  return callers.exit ? Trouble::kUnwinding : std::max(TroubleOfCpp(), TroubleOfPython());
 }
-
-bool IsInSignalHandler() { return FindCallers().signal; }
 
 }  // namespace sluice::netcdf
