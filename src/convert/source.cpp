@@ -24,8 +24,8 @@ std::optional<archive::Clock> Source::clock() const {
   return archive::Clock::Among(arrays_, dataset::ToldAxisOf(whole_.attributes()).value_or(""));
 }
 
-Status Source::Read(const ArraySpec& array, std::span<const std::uint64_t> rows, const Box& box,
-                    std::byte* into) const {
+Status ReadRows(const dataset::Dataset& dataset, std::uint64_t begin, const ArraySpec& array,
+                std::span<const std::uint64_t> rows, const Box& box, std::byte* into) {
   // Integers beyond 2^53 have no fill value, though a row may lack them.
   const Attribute* const hidden = FindAttribute(array.attributes, archive::kHiddenMarkAttribute);
   const std::size_t row_bytes = geometry::Elements(box.count) * SizeOf(array.dtype);
@@ -38,10 +38,10 @@ Status Source::Read(const ArraySpec& array, std::span<const std::uint64_t> rows,
       return all;
     };
     std::byte* const values = into + first * row_bytes;
-    status = whole_.Read({array.name,
-                          {after(rows[first], box.start), after(end - first, box.count)},
-                          array.dtype,
-                          values});
+    status = dataset.Read({array.name,
+                           {after(rows[first] - begin, box.start), after(end - first, box.count)},
+                           array.dtype,
+                           values});
     if (status || hidden == nullptr || status.error().code != Code::kHole) continue;
     archive::FillWith(ByteView(hidden->numbers).first(SizeOf(array.dtype)), {values, row_bytes});
     status = {};
@@ -61,7 +61,7 @@ Result<std::map<std::string, Rows>> Source::Split(std::optional<dataset::Span> p
   }
   const auto read = [&](const ArraySpec& array) {
     Bytes values(all.size() * core::ArrayBytes(array));
-    return Read(array, all, geometry::Whole(array.shape), values.data()).map([&] {
+    return ReadRows(whole_, 0, array, all, geometry::Whole(array.shape), values.data()).map([&] {
       return std::move(values);
     });
   };

@@ -31,9 +31,6 @@ class Source {
 
   // By what the file's name gains.
   [[nodiscard]] Result<std::map<std::string, Rows>> Split(std::optional<dataset::Span> per) const;
-  // The same `box` of each of the rows. `array` has no record axis.
-  [[nodiscard]] Status Read(const ArraySpec& array, std::span<const std::uint64_t> rows,
-                            const Box& box, std::byte* into) const;
 
  private:
   Source(std::shared_ptr<const dataset::ArchivedRows> archive, dataset::Dataset whole);
@@ -42,5 +39,11 @@ class Source {
   dataset::Dataset whole_;
   std::vector<ArraySpec> arrays_;
 };
+
+// The same `box` of each of the rows. `array` has no record axis. The dataset begins with the
+// archive's row `begin`.
+[[nodiscard]] Status ReadRows(const dataset::Dataset& dataset, std::uint64_t begin,
+                              const ArraySpec& array, std::span<const std::uint64_t> rows,
+                              const Box& box, std::byte* into);
 
 }  // namespace sluice::convert

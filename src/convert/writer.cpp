@@ -75,11 +75,16 @@ Result<ByteView> ReadChunk(const FileJob& job, const Column& column, const Chunk
   const ArraySpec& array = column.array;
   const Box inner{Dims(box.start.begin() + 1, box.start.end()),
                   Dims(box.count.begin() + 1, box.count.end())};
-  const std::span<const std::uint64_t> rows =
-      column.HasRows() ? std::span(job.rows).subspan(box.start[0], box.count[0])
-                       : std::span(&column.variable.only_row, 1);
-  const Status read = array.fixed ? job.part.Read({array.name, inner, array.dtype, room.data()})
-                                  : job.source.Read(array, rows, inner, room.data());
+  Status read;
+  if (array.fixed) {
+    read = job.part.Read({array.name, inner, array.dtype, room.data()});
+  } else if (column.HasRows()) {
+    read = ReadRows(job.part, job.rows.front(), array,
+                    std::span(job.rows).subspan(box.start[0], box.count[0]), inner, room.data());
+  } else {
+    read =
+        ReadRows(job.source.whole(), 0, array, {&column.variable.only_row, 1}, inner, room.data());
+  }
   if (!read) return Fail(read.error());
   const std::size_t count = geometry::Elements(box.count);
   const dataset::NetcdfForm& form = column.variable.form;

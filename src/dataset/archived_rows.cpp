@@ -10,6 +10,7 @@
 #include "dataset/frames.h"
 #include "dataset/points.h"
 #include "dataset/region.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 
 namespace sluice::dataset {
@@ -21,10 +22,25 @@ constexpr std::size_t kRowsAhead = 1024;
 
 fs::path LogFolderOf(const fs::path& archive) { return archive / ".sluice" / "log"; }
 
-std::uint32_t NumberOfKind(KindOfRow kind, std::vector<KindOfRow>& kinds) {
-  const auto known = std::find(kinds.rbegin(), kinds.rend(), kind);
-  if (known != kinds.rend()) return kinds.rend() - known - 1;
-  kinds.push_back(std::move(kind));
+KindOfRow KindOf(const Json& line) {
+  KindOfRow kind{line.value("lacks", std::set<std::uint32_t>())};
+  const auto arrays = line.find("array_attrs");
+  if (arrays == line.end()) return kind;
+  for (const auto& array : arrays->items()) {
+    Json& range = kind.ranges[array.key()] = Json::object();
+    for (const auto& each : array.value().items()) {
+      if (GivesValidRange(each.key())) range[each.key()] = each.value();
+    }
+  }
+  return kind;
+}
+
+std::uint32_t NumberOfKind(KindOfRow kind, std::vector<std::shared_ptr<const KindOfRow>>& kinds) {
+  constexpr std::size_t kRecent = 32;
+  for (std::size_t back = 1; back <= std::min(kRecent, kinds.size()); ++back) {
+    if (*kinds[kinds.size() - back] == kind) return kinds.size() - back;
+  }
+  kinds.push_back(std::make_shared<const KindOfRow>(std::move(kind)));
   return kinds.size() - 1;
 }
 
@@ -42,14 +58,19 @@ bool ReadLog(const Json& earlier, const Json& record, ArchivedRows& loaded) {
     checksum = HashOf(checksum, ChecksumOfText(line));
     const Json json = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!json.is_object()) return false;
-    KindOfRow kind{json.value("lacks", std::set<std::uint32_t>())};
+    KindOfRow kind = KindOf(json);
     if (json.at("row") == rows.size() || rows.empty()) {
       rows.push_back({json.at("step"), json.at("fingerprint")});
     } else {
       rows.back().fingerprint =
           HashOf(rows.back().fingerprint, json.at("fingerprint").get<std::uint64_t>());
-      const std::set<std::uint32_t>& before = loaded.kinds[rows.back().kind].lacking;
-      std::erase_if(kind.lacking, [&](std::uint32_t series) { return !before.contains(series); });
+      const KindOfRow& before = *loaded.kinds[rows.back().kind];
+      std::erase_if(kind.lacking, [&](std::uint32_t one) { return !before.lacking.contains(one); });
+      // A period's steps have had several ranges unless all say the same.
+      for (const auto& [array, range] : before.ranges) {
+        if (kind.ranges.try_emplace(array, range).first->second != range)
+          kind.ranges[array] = Json::object();
+      }
     }
     rows.back().last = json.at("step");
     loaded.steps.emplace_back(json.at("step"), json.at("fingerprint"));
@@ -170,7 +191,7 @@ bool ArchivedRows::HasSameLog() const { return ReadRecord(LogFolderOf(folder)) =
 bool ArchivedRows::IsCurrent() const { return HasSameLog() && log.at("rows") == rows.size(); }
 
 bool ArchivedRows::StepHad(const ShownVariable& variable, const ArchivedRow& row) const {
-  return row.last >= variable.since && !kinds[row.kind].lacking.contains(variable.series);
+  return row.last >= variable.since && !kinds[row.kind]->lacking.contains(variable.series);
 }
 
 bool ArchivedRows::Has(const ShownVariable& variable, std::uint64_t row) const {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <set>
 
 #include "dataset/shown.h"
@@ -19,9 +21,11 @@ struct ArchivedRow {
   bool is_masked = false;
 };
 
-// How rows differ from the description. An archive has few such.
+// How rows differ from the description. Neighbours mostly differ alike.
 struct KindOfRow {
   std::set<std::uint32_t> lacking{};  // The series that none of its steps has.
+  // By array whose attributes are not the first step's: those that give its valid range.
+  std::map<std::string, Json> ranges{};
 
   bool operator==(const KindOfRow&) const = default;
 };
@@ -55,7 +59,7 @@ struct ArchivedRows {
   Shown shown{};
   std::vector<ArchivedRow> rows{};
   std::vector<ArchivedRow> unshown{};  // Those of the log that follow.
-  std::vector<KindOfRow> kinds{};
+  std::vector<std::shared_ptr<const KindOfRow>> kinds{};
   // Of the stream that it last followed.
   std::string cluster{};
   std::uint64_t life = 0;

@@ -8,6 +8,7 @@
 #include "dataset/outline.h"
 #include "dataset/region.h"
 #include "dataset/roles.h"
+#include "dataset/row_ranges.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
@@ -37,7 +38,7 @@ class Dataset::Parts {
     std::vector<std::uint8_t> from_archive(rows.size());
     const Result<Archive> before = rows.front() < outline.archived ? ArchiveNow() : Archive();
     if (!before) return Fail(before.error());
-    Status read = InParallel(rows.size(), [&](std::size_t each) -> Status {
+    const auto read_row = [&](std::size_t each) -> Status {
       Result<Archive> archive = before;
       if (rows[each] >= outline.archived) {
         Status got = ReadLive(variable, rows[each], piece_of(each));
@@ -47,6 +48,12 @@ class Dataset::Parts {
       }
       from_archive[each] = 1;
       return ReadArchived(**archive, variable, rows[each], piece_of(each));
+    };
+    Status read = InParallel(rows.size(), [&](std::size_t each) {
+      return read_row(each).and_then([&] {
+        return MaskInvalid(outline.variables[variable], outline.origins[variable], rows[each],
+                           piece_of(each));
+      });
     });
     if (std::ranges::count(from_archive, 1) == 0) return read;
     return ArchiveNow().and_then([&](const Archive& after) -> Status {
@@ -63,7 +70,7 @@ class Dataset::Parts {
                                   std::vector<Target> pieces) const {
     const auto is_of_a_row = [&](std::size_t each) {
       return variables[each] > 0 && !outline.variables[variables[each]].fixed &&
-             pieces[each].box.count[0] == 1;
+             pieces[each].box.count[0] == 1 && outline.origins[variables[each]].ranges.empty();
     };
     if (pieces.empty() || !is_of_a_row(0)) return false;
     const std::uint64_t row = pieces[0].box.start[0];

@@ -22,6 +22,11 @@ struct Sources {
   Step last_step = kMaxStep;
 };
 
+struct RangeOfRows {
+  std::uint64_t first_row = 0;
+  std::vector<Attribute> attributes{};
+};
+
 // Where a variable's values are.
 struct Origin {
   std::string array{};   // In live steps. Empty for one that is not in those.
@@ -34,7 +39,8 @@ struct Origin {
   // It is a netCDF file's variable, and lacks only what the model has left unwritten. So it reads
   // as it would from that file.
   bool is_as_written = false;
-  Bytes unwritten{};  // What those elements hold, if it has no `fill`.
+  Bytes unwritten{};                  // What those elements hold, if it has no `fill`.
+  std::vector<RangeOfRows> ranges{};  // If its valid range changes. See row_ranges.h.
 };
 
 // Its rows are fixed when it opens. It is an observer, and so holds and releases nothing. Any

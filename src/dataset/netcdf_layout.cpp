@@ -8,6 +8,7 @@
 #include "dataset/cell_methods.h"
 #include "dataset/model_names.h"
 #include "dataset/roles.h"
+#include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
 
@@ -238,9 +239,11 @@ class Planner {
       return boost::contains(" " + TextAttribute(field, "coordinates") + " ",
                              " " + array.name + " ");
     };
-    return array.shape.size() < 2 && !IsNamedAfterItsAxis(array) &&
-           TextAttribute(array, "bounds").empty() && TextAttribute(array, "positive").empty() &&
-           TextAttribute(array, "axis") != "Z" && std::ranges::any_of(all_.arrays, is_at_it);
+    constexpr std::uint64_t kLeastMesh = 1024;
+    return array.shape.size() < 2 && geometry::Elements(array.shape) < kLeastMesh &&
+           !IsNamedAfterItsAxis(array) && TextAttribute(array, "bounds").empty() &&
+           TextAttribute(array, "positive").empty() && TextAttribute(array, "axis") != "Z" &&
+           std::ranges::any_of(all_.arrays, is_at_it);
   }
 
   const Dataset& dataset_;

@@ -8,6 +8,8 @@
 #include "dataset/netcdf_form.h"
 #include "dataset/region.h"
 #include "dataset/roles.h"
+#include "dataset/row_ranges.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
@@ -69,6 +71,11 @@ class Outliner {
     if (outline_.rows.empty()) return;
     outline_.attributes = archive_->shown.attributes;
     std::map<std::string, std::string> vacated;  // Names of values that no shown row has, by array.
+    std::vector<std::size_t> turns;              // The rows that are of another kind than the last.
+    for (std::size_t row = 0; row < outline_.archived; ++row) {
+      if (row == 0 || all[first_place_ + row].kind != all[first_place_ + row - 1].kind)
+        turns.push_back(row);
+    }
     Declaration declared_all;
     for (const ShownVariable& each : archive_->shown.variables) {
       if (each.array) declared_all.arrays.push_back(*each.array);
@@ -97,6 +104,7 @@ class Outliner {
       const ArraySpec declared = each.array.value_or(ArraySpec());
       Origin origin{declared.name, each.stored.name, row, row, declared};
       if (each.is_as_written) ShowAsWritten(variable, origin);
+      if (!counts_only && !variable.fixed) NoteArchivedRanges(each, turns, origin);
       AddVariable(std::move(variable), std::move(origin));
     }
   }
@@ -117,6 +125,10 @@ class Outliner {
         continue;
       }
       if (!repeats) status = CheckFits(array, known->second);
+      if (const std::size_t number = known->second.variable;
+          !repeats && !outline_.variables[number].fixed) {
+        NoteRange(outline_.rows.size() - 1, RangeAttributesOf(array), outline_.origins[number]);
+      }
       if (status && outline_.variables[known->second.variable].fixed)
         status = CheckValues(step, array, known->second);
     }
@@ -132,6 +144,7 @@ class Outliner {
   Outline Finish() && {
     Renames renames;
     for (std::size_t each = 0; each < outline_.variables.size(); ++each) {
+      SettleRange(outline_.is_reduced, outline_.variables[each], outline_.origins[each]);
       const std::string& array = outline_.origins[each].array;
       const std::string& name = outline_.variables[each].name;
       if (name != array && IsVariableOf(array, name)) renames.emplace(array, name);
@@ -220,6 +233,24 @@ class Outliner {
         ->last;
   }
 
+  void NoteArchivedRanges(const ShownVariable& variable, std::span<const std::size_t> turns,
+                          Origin& origin) const {
+    const std::span rows = std::span(archive_->rows).subspan(first_place_, outline_.archived);
+    const std::size_t first =
+        std::ranges::lower_bound(rows, variable.since, {}, &ArchivedRow::last) - rows.begin();
+    const auto note = [&](std::size_t row) {
+      if (row >= rows.size() || !archive_->StepHad(variable, rows[row])) return;
+      const auto& ranges = archive_->kinds[rows[row].kind]->ranges;
+      const auto own = ranges.find(origin.declared.name);
+      NoteRange(row,
+                own != ranges.end() ? RangeFromLog(own->second, origin.declared)
+                                    : RangeAttributesOf(origin.declared),
+                origin);
+    };
+    note(first);
+    std::for_each(std::ranges::upper_bound(turns, first), turns.end(), note);
+  }
+
   // Whether it is fixed, and no shown row has it before the step that replaces it.
   [[nodiscard]] bool IsGoneBy(const ShownVariable& variable, Step replaced) const {
     const std::span rows = std::span(archive_->rows).subspan(first_place_, outline_.archived);
@@ -268,6 +299,7 @@ class Outliner {
     const Result<bool> is_as_written = IsAsWritten(step, array);
     if (!is_as_written) return Fail(is_as_written.error());
     if (*is_as_written) ShowAsWritten(variable, origin);
+    if (!variable.fixed) NoteRange(origin.row, RangeAttributesOf(array), origin);
     AddVariable(std::move(variable), std::move(origin));
     if (!array.fixed || array.shared)
       return outline_.variables.back().fixed ? CheckValues(step, array, known) : Status();

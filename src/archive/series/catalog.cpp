@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "archive/series/reduced_attributes.h"
-#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "dataset/roles.h"
+#include "dataset/valid_range.h"
 #include "launch/data_folder.h"
 
 namespace sluice::archive {
@@ -142,8 +142,9 @@ Catalog Upgraded(Catalog catalog) {
     one.spans = one.spans && !one.once_spanned;
     one.is_field = !one.spans && !coordinates.contains(one.declared.name);
     // Its rows lack the upper half of the range, but are right.
-    const std::optional<ValidRange> valid = ValidRange::Of(one.declared);
-    if (catalog.recipe.Reduces() && valid && !valid->Covers(-1, -1)) SpellOutSign(one.declared);
+    const std::optional<dataset::ValidRange> valid = dataset::ValidRange::Of(one.declared);
+    if (catalog.recipe.Reduces() && valid && !valid->Covers(-1, -1))
+      dataset::SpellOutSign(one.declared);
   }
   return catalog;
 }

@@ -62,6 +62,7 @@ Status Feed::Join(const Catalog& catalog, const StreamView& view) {
   if (!recipe_.arrays.empty() && catalog.id != 0) {
     passed_before_ = std::min(reached_, view.image.end);
   }
+  if (!catalog.names_axis && reached_ <= kMaxStep) unnoted_before_ = reached_;
   const bool follows_other_folder = catalog.id == 0 && view.ClaimOn(group_).beat != 0;
   if ((choices_.take_over || follows_other_folder) && catalog.series.empty() &&
       reached_ <= kMaxStep) {
@@ -171,20 +172,31 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
   const auto group = view.record.news.groups.find(group_);
   const core::Releasers releasers =
       group != view.record.news.groups.end() ? group->second.releasers : core::Releasers();
+  // The record forgets an archive's oldest releases, so it cannot tell of those before another's.
+  Step forgotten_before = 0;
+  if (releasers.archive != 0 && releasers.archive != folder_id_ && !log.steps().empty())
+    forgotten_before = releasers.by_archive.FirstFrom(0).value_or(std::min(reached_, end));
+  const Step unnoted_before = releasers.archive == 0 ? unnoted_before_ : 0;
   core::StepSet missed;
   core::StepSet due;
+  core::StepSet in_doubt;
   for (auto step = view.FirstOfferedFrom(from); step && *step < end;
        step = view.FirstOfferedFrom(*step + 1)) {
     if (!recipe_.Takes(*step) || came_.Has(*step) || log.unsummed().contains(*step)) continue;
     const bool went_to_another = core::WasReleasedByAnother(releasers, folder_id_, *step);
-    if (*step < passed_before_ && !went_to_another) continue;
+    const bool may_have_gone = *step < forgotten_before;
+    if (*step < passed_before_ && !went_to_another && !may_have_gone) continue;
     const auto has_it = [&](const auto& shelf) {
       return Exists(FolderOf(shelf, recipe_.stream, *step));
     };
     if (std::ranges::any_of(shelves, has_it)) continue;
     // The folder may have been put back from an older copy.
     if (went_to_another || releasers.by_archive.Has(*step)) due.Add(*step);
-    if (*step < to) missed.Add(*step);
+    if (may_have_gone || *step < unnoted_before) in_doubt.Add(*step);
+    // There the record has closed its gaps. A subscriber's step leaves only by a release.
+    const bool may_be_unused =
+        *step < view.record.history.known_from && *step >= subscribed_from_.value_or(kNoStep);
+    if (*step < to && !may_be_unused) missed.Add(*step);
   }
   accounted_to_ = std::max(from, end);
   came_.TakeBefore(end);
@@ -198,14 +210,16 @@ void Feed::TellOfMissed(const StreamView& view, const StepLog& log, Step end) {
                               !(is_vague && log.source().is_named_by_model);
   if (is_named && !group_had_them) missed = {};
   missed.AddAll(due);
+  const bool is_sure = !missed.empty();
+  missed.AddAll(in_doubt);
   if (missed.empty()) return;
   missed_.AddAll(missed);
-  options_.tell(
-      fmt::format("Missed {} step{} of stream {}, from step {} to step {}: group {} had yet to "
-                  "subscribe, was retired, or "
-                  "was released by another program",
-                  missed.Count(), missed.Count() == 1 ? "" : "s", Quoted(recipe_.stream),
-                  missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
+  options_.tell(fmt::format(
+      "{} {} step{} of stream {}, from step {} to step {}: group {} had yet to "
+      "subscribe, was retired, or "
+      "was released by another program",
+      is_sure ? "Missed" : "May have missed", missed.Count(), missed.Count() == 1 ? "" : "s",
+      Quoted(recipe_.stream), missed.FirstFrom(0).value(), missed.End() - 1, Quoted(group_)));
 }
 
 void Feed::AccountFrom(Step first, const StepLog& log) {

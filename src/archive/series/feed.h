@@ -98,6 +98,8 @@ class Feed {
   Step reached_ = 0;       // By the group, before this process.
   // An earlier process may have released these with no row, for lack of the arrays.
   Step passed_before_ = 0;
+  Step unnoted_before_ =
+      0;                    // The group may have had these under release 0.5.0, which kept no note.
   Step taken_over_at_ = 0;  // Whoever had the group before a new folder has had the earlier steps.
   std::string last_told_;
 };

@@ -6,11 +6,11 @@
 #include "archive/series/stored_once.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
-#include "archive/series/valid_range.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "dataset/date_digits.h"
 #include "dataset/roles.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
@@ -46,7 +46,7 @@ std::string_view FaultOfOldRows(const Catalog& catalog, const Series& series) {
       DTypeName(form.dtype).starts_with('u')) {
     return "dropped the sign that _Unsigned gives it";
   }
-  if (catalog.recipe.Reduces() && IsUnsignedByRange(array)) {
+  if (catalog.recipe.Reduces() && dataset::IsUnsignedByRange(array)) {
     return "taken it for signed, though its valid range is that of unsigned numbers";
   }
   const bool masks_zeros = !form.fill.empty() && !IsInteger(form.dtype) &&
@@ -83,7 +83,7 @@ bool HasOnlyNamedItsFill(const ArraySpec& now, const ArraySpec& before) {
 ArraySpec AsFolderKnowsIt(ArraySpec now, const Series& series, const Catalog& catalog) {
   if (HasOnlyNamedItsFill(now, series.declared)) now.fill = series.declared.fill;
   // Release 0.5.0 kept such steps as they were put.
-  if (IsUnsignedByRange(series.declared)) {
+  if (dataset::IsUnsignedByRange(series.declared)) {
     std::erase_if(now.attributes, [](const Attribute& each) { return each.name == "_Unsigned"; });
   }
   if (!dataset::IsAdiosMetadata(catalog.series.front().declared)) return now;

@@ -11,9 +11,9 @@
 #include "archive/series/restart_points.h"
 #include "archive/series/sums.h"
 #include "archive/series/tiles.h"
-#include "archive/series/valid_range.h"
 #include "base/text.h"
 #include "dataset/roles.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 #include "protocol/declaration.h"
@@ -149,7 +149,7 @@ class IntegerMarker {
       const std::optional<std::size_t> array = step.Find(series_.declared.name);
       if (!array || !catalog_.recipe.Reduces()) continue;
       const ArraySpec& spec = step.manifest().declaration.arrays[*array];
-      const std::optional<ValidRange> valid = ValidRange::Of(spec);
+      const std::optional<dataset::ValidRange> valid = dataset::ValidRange::Of(spec);
       if (!valid) continue;
       if (packing::TypeAsRead(spec) != spec.dtype) {
         const auto [least, most] = EndsOfTypeAsRead(spec);
@@ -171,11 +171,12 @@ class IntegerMarker {
     for (const SourceStep& step : steps_) {
       const std::optional<std::size_t> array = step.Find(series_.declared.name);
       if (!array) continue;
-      if (!ValidRange::Excludes(step.manifest().declaration.arrays[*array], element)) return false;
+      if (!dataset::ValidRange::Excludes(step.manifest().declaration.arrays[*array], element))
+        return false;
       is_known = true;
     }
     return catalog_.recipe.Reduces() &&
-           (is_known || ValidRange::Excludes(series_.declared, element));
+           (is_known || dataset::ValidRange::Excludes(series_.declared, element));
   }
 
   Status GiveMark() {

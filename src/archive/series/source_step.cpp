@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "archive/large_integers.h"
-#include "archive/series/valid_range.h"
 #include "archive/survey.h"
 #include "base/text.h"
 #include "client/archive_calls.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 #include "protocol/declaration.h"
 
@@ -23,7 +23,7 @@ Status SourceStep::Survey(std::deque<SourceStep>& steps, Crew& crew) {
 Status SourceStep::Describe(const OpenStep& step) {
   manifest_ = {.fingerprint = live_.fingerprint, .declaration = step.declaration()};
   fixed_sum_ = client::ArchiveCalls::FixedSumOf(step);
-  std::ranges::for_each(manifest_.declaration.arrays, SpellOutSign);
+  std::ranges::for_each(manifest_.declaration.arrays, dataset::SpellOutSign);
   return SurveyArrays(step, patience_, manifest_).map([&] {
     for (std::size_t array = 0; array < manifest_.declaration.arrays.size(); ++array) {
       const ArraySpec& spec = manifest_.declaration.arrays[array];
@@ -58,7 +58,8 @@ Status SourceStep::Get(const Client& client, const Batch& batch, ByteSpan buffer
       .and_then([&](std::set<std::size_t> clashes) -> Status {
         std::erase_if(clashes, [&](std::size_t array) {
           const Bytes& mark = std::ranges::find(batch, array, &Chunk::array)->storage->fill();
-          return masks_invalid && ValidRange::Excludes(manifest_.declaration.arrays[array], mark);
+          return masks_invalid &&
+                 dataset::ValidRange::Excludes(manifest_.declaration.arrays[array], mark);
         });
         if (clashes.empty()) return {};
         return Fail(Code::kConflict,

@@ -5,8 +5,8 @@
 #include <limits>
 
 #include "archive/compression.h"
-#include "archive/series/valid_range.h"
 #include "archive/with_type.h"
+#include "dataset/valid_range.h"
 #include "geometry/box.h"
 #include "packing/marks.h"
 
@@ -151,7 +151,7 @@ Bytes Sums::OnesAndZeros(ByteView tile) const {
 
 void Sums::Add(ByteView tile, const ArraySpec& array, double weight) {
   Bytes mended = is_bool_ ? OnesAndZeros(tile) : Bytes();
-  if (const std::optional<ValidRange> valid = ValidRange::Of(array)) {
+  if (const std::optional<dataset::ValidRange> valid = dataset::ValidRange::Of(array)) {
     mended.assign(tile.begin(), tile.end());
     valid->MarkOthers(part_type_, fill_, mended);
   }

@@ -1,5 +1,8 @@
 """An archive, or a step, that comes late says what is short."""
 
+from pathlib import Path
+
+import numpy as np
 import pytest
 
 from lab import Lab, run
@@ -9,9 +12,9 @@ from lab.models import put
 
 @pytest.mark.parametrize(
     ("command", "counts", "means"),
-    [("sluice prune --from out", [4], [1.5]), ("rm -r out/.sluice/sums/*", [2, 2], [0.5, 2.5])],
+    [("sluice prune --from out", [4], [1.5]), ("rm -r out/.sluice/sums/*", [0], [np.nan])],
 )
-def test_late_steps_complete_their_period_or_make_a_row(
+def test_late_steps_complete_their_period_or_mask_it(
     lab: Lab, command: str, counts: list[int], means: list[float]
 ) -> None:
     cluster = lab.up()
@@ -22,7 +25,10 @@ def test_late_steps_complete_their_period_or_make_a_row(
         if first == 0:
             run("bash", "-c", command).must()
     store = opened()
-    assert (store.step_count.values.tolist(), store.a.values[:, 0].tolist()) == (counts, means)
+    assert store.step_count.values.tolist() == counts
+    np.testing.assert_array_equal(store.a.values[:, 0], means)
+    short = [opened(each).a.values[0, 0] for each in Path().glob("out/.sluice/rewound/0-1-*")]
+    assert short == ([0.5] if counts == [0] else [])
 
 
 def test_archive_names_the_steps_behind_one_that_was_freed(lab: Lab) -> None:

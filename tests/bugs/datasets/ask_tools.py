@@ -23,8 +23,12 @@ def contents(path: str) -> dict[str, Any]:
     with netCDF4.Dataset(path) as file:
         file.set_auto_maskandscale(False)
         return {
-            name: [each.dimensions, str(each.dtype), repr(each[...].tolist())]
-            + [{key: repr(value) for key, value in vars(each).items()}]
+            name: [
+                each.dimensions,
+                str(each.dtype),
+                repr(each[...].tolist()),
+                {key: repr(value) for key, value in vars(each).items()},
+            ]
             for name, each in file.variables.items()
             if not is_sluices(vars(each))
         }

@@ -1,14 +1,6 @@
-"""An archive lacks a step that another program released for its group, and exits with 0.
+"""An archive that lacks a step does not succeed if the stream has forgotten who released it."""
 
-Cause: `Bound` in src/core/streams/releasers.cpp forgets all but the newest 16 runs of an archive's
-releases before another folder takes them over, and a ledger of 0.5.0 has noted none.
-`Feed::TellOfMissed` in src/archive/series/feed.cpp takes a step without a note for nobody's.
-
-Rule: the record keeps the step below which it has forgotten, and an archive that lacks a step below
-that says that it cannot tell.
-"""
-
-from lab import Cluster, Lab, expect, open_bug, program_of
+from lab import Cluster, Lab, expect, program_of
 from lab.archives import archive, steps_in
 from lab.models import put
 
@@ -18,7 +10,6 @@ def put_steps(cluster: Cluster, *steps: int) -> None:
         put(model, *steps)
 
 
-@open_bug("archive_overlooks_older_releases")
 def test_archive_overlooks_steps_before_many_runs(lab: Lab, trigger: bool) -> None:
     """Another folder takes step 100, and then 30 runs of steps that the first does not want."""
     cluster = lab.up("--nodes", 3)
@@ -44,7 +35,6 @@ def release_next(cluster: Cluster) -> None:
         client.reader("s", "archive").open(2).unpin()
 
 
-@open_bug("archive_overlooks_older_releases")
 def test_archive_overlooks_release_before_upgrade(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3, program=program_of("0.5.0"))
     if not trigger:

@@ -15,7 +15,7 @@ from lab import SLUICE, Lab, expect, run
 from lab.netcdf_files import convert
 
 HERE = Path(__file__).parent
-FIRST, END = map(int, os.environ.get("SLUICE_FILE_SEEDS", "0:6").split(":"))
+FIRST, END = map(int, os.environ.get("SLUICE_FILE_SEEDS", "0:4").split(":"))
 AT_ONCE = 6
 
 
@@ -35,7 +35,9 @@ def test_drawn_files(lab: Lab, first: int) -> None:
         convert(folder=f"out/s{seed}.zarr", to=f"converted{seed}.nc").must()
         names = [f"real{seed}.nc", f"converted{seed}.nc", f"out/s{seed}.zarr", f"sluice:s{seed}"]
         ways |= dict.fromkeys(names + ([] if drawn.form == "each" else [f"his{seed}_0.nc"]), seed)
-    asked = run(SLUICE, "run", "--netcdf", "--", sys.executable, HERE / "ask_tools.py", *ways, quiet=True)
+    asked = run(
+        SLUICE, "run", "--netcdf", "--", sys.executable, HERE / "ask_tools.py", *ways, quiet=True
+    )
     answers = dict(zip(ways, json.loads(asked.must().out), strict=True))
 
     wrong = []

@@ -4,27 +4,16 @@ import numpy as np
 import zarr
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 EVERY = 1000
 
 
-@open_bug("forgotten_gaps_pass_for_missed_steps")
 def test_forgotten_gaps_pass_for_missed_steps(lab: Lab, trigger: bool) -> None:
-    """An archive says that it has missed steps only if it has.
+    """An archive says that it has missed steps only if it may have.
 
-    A model numbers its steps unevenly, as by an adaptive time step. An archive with --every is down
-    for 11,000 of them, and the cluster keeps all that are due to it. It then saves every one, and
-    should exit with 0. It says "has missed some of its steps" of numbers that were never put, and
-    exits with 1. After 6,000 steps all is well. An archive of every step does likewise if over
-    4,096 were aborted while it was down, and a dataset then refuses to join it.
-
-    Cause: core/streams/history.cpp, ForgetOldestGaps, counts the numbers in old gaps as freed, and
-    raises `known_from`. src/archive/series/feed.cpp, Feed::TellOfMissed, takes each such number for
-    a step that was offered (StreamView::FirstOfferedFrom), and does not look at `known_from`.
-
-    Rule: below `known_from`, the record of freed steps shows nothing. A group that was subscribed
-    throughout, and whose steps nobody else released, has missed none there.
+    A model numbers its steps unevenly, and an archive with --every is down for 11,000 of them. The
+    stream's record then counts the numbers in its oldest gaps as freed.
     """
     cluster = lab.up("--memory", "128MiB")
     declared = sluice.Declaration([sluice.Array("u", "int64", (4,))], consumers={"maps": 1})

@@ -1,5 +1,6 @@
-#include "archive/series/valid_range.h"
+#include "dataset/valid_range.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -7,7 +8,7 @@
 #include "packing/real_types.h"
 #include "packing/unaligned.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 namespace {
 
 constexpr long double kNoBound = std::numeric_limits<long double>::infinity();
@@ -86,6 +87,24 @@ std::optional<ValidRange> ValidRange::Of(const ArraySpec& array) {
   return says_nothing ? std::nullopt : std::optional(range);
 }
 
+bool GivesValidRange(std::string_view attribute) {
+  return attribute == "valid_range" || attribute == "valid_min" || attribute == "valid_max";
+}
+
+std::vector<Attribute> RangeAttributesOf(const ArraySpec& array) {
+  std::vector<Attribute> range;
+  std::ranges::copy_if(array.attributes, std::back_inserter(range), GivesValidRange,
+                       &Attribute::name);
+  std::ranges::sort(range, {}, &Attribute::name);
+  return range;
+}
+
+ArraySpec WithRangeAttributes(ArraySpec array, const std::vector<Attribute>& range) {
+  std::erase_if(array.attributes, [](const Attribute& each) { return GivesValidRange(each.name); });
+  array.attributes.insert(array.attributes.end(), range.begin(), range.end());
+  return array;
+}
+
 bool IsUnsignedByRange(const ArraySpec& array) {
   if (array.dtype != DType::kInt8 && array.dtype != DType::kInt16) return false;
   if (FindAttribute(array.attributes, "_Unsigned") != nullptr) return false;
@@ -139,4 +158,4 @@ void ValidRange::MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const
   });
 }
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset

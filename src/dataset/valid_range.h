@@ -4,10 +4,13 @@
 #pragma once
 
 #include <optional>
+#include <utility>
+#include <vector>
 
-#include "archive/storage.h"
+#include "base/basics.h"
+#include "sluice/model.h"
 
-namespace sluice::archive {
+namespace sluice::dataset {
 
 // Of stored numbers, with the sign that readers give them.
 struct ValidRange {
@@ -22,9 +25,14 @@ struct ValidRange {
   void MarkOthers(DType dtype, ByteView mark, ByteSpan elements) const;
 };
 
+[[nodiscard]] bool GivesValidRange(std::string_view attribute);
+// Those of its attributes, in the order of their names.
+[[nodiscard]] std::vector<Attribute> RangeAttributesOf(const ArraySpec& array);
+[[nodiscard]] ArraySpec WithRangeAttributes(ArraySpec array, const std::vector<Attribute>& range);
+
 // CF lets a valid range say that signed bytes or shorts stand for unsigned ones.
 [[nodiscard]] bool IsUnsignedByRange(const ArraySpec& array);
 // Gives such an array `_Unsigned`, which more readers know.
 void SpellOutSign(ArraySpec& array);
 
-}  // namespace sluice::archive
+}  // namespace sluice::dataset
