@@ -165,9 +165,9 @@ def plainly(script: str) -> Outcome:
     return run("sh", "-ec", script, cwd=Path("real"), env=_environment())
 
 
-def launch(script: str, *options: object) -> Outcome:
+def launch(script: str, *options: object, program: Path = SLUICE) -> Outcome:
     words = ["--netcdf", "his*.nc", *(options or ["--consumers", "test"])]
-    return run(SLUICE, "run", *words, "--", "sh", "-ec", script, env=_environment())
+    return run(program, "run", *words, "--", "sh", "-ec", script, env=_environment())
 
 
 def _brief(values: object) -> list[float]:
