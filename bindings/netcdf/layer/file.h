@@ -69,6 +69,9 @@ class File {
   enum class Occasion { kWrite, kNextBegins, kSync, kClose };
   using Record = std::vector<Values>;  // By variable.
 
+  [[nodiscard]] static bool IsSmall(const Variable& variable);  // So its note has its values.
+  [[nodiscard]] static Digest FixedShapesOf(const Header& header);
+
   [[nodiscard]] Status Resume();
   [[nodiscard]] Status Bind();
   [[nodiscard]] Status LoadFixed(std::size_t id);
