@@ -27,7 +27,7 @@ import numpy as np
 import pytest
 import zarr
 
-from lab import SLUICE, Lab, Outcome, drawn_leg, run
+from lab import SLUICE, Lab, Outcome, drawn_leg, run, wait_until
 from lab.drawn_leg import FIELDS, Plan, Record
 from lab.parallel_models import OPEN_MPI
 
@@ -43,6 +43,14 @@ def is_among(record: Record, candidates: list[Record]) -> bool:
 
 def brief(record: Record) -> object:
     return {name: (values[0], values[-1]) for name, values in record.items()}
+
+
+def is_in_use(folder: Path) -> bool:
+    for link in Path("/proc").glob("[0-9]*/cwd"):
+        with contextlib.suppress(OSError):
+            if link.readlink() == folder:
+                return True
+    return False
 
 
 class Run:
@@ -68,7 +76,7 @@ class Run:
         self.possible: dict[int, list[Record]] = {}  # What else may be there.
         self.ever: dict[int, list[Record]] = {}
         self.in_cluster_from = 0
-        self.archive_lags = False
+        self.archive_lags = self.had_short_record = False
         self.file_begins: int | None = None  # Unless a restart must create the file again.
         self.depth = 0.0
         self.copies: dict[str, dict[int, list[Record]]] = {}
@@ -119,6 +127,7 @@ class Run:
             SLUICE, "run", *options, "--", *program,
             cwd=self.disk.folder, env=environment, quiet=True,
         )  # fmt: skip
+        wait_until(lambda: not is_in_use(self.disk.folder), "the last rank has ended")
         told = [line.split() for line in Path(plan.log).read_text().splitlines()]
         end = min(
             max((int(time) + 1 for writer, time in told if int(writer) == each), default=0)
@@ -136,7 +145,9 @@ class Run:
     def follow_advice(self, plan: Plan, ended: Outcome) -> bool:
         """A file that is created again, or is not the last, rewinds nothing by itself."""
         start = plan.records[0][0]
-        commands = {*re.findall(r"sluice (rewind .* \d+)", ended.err)}
+        # A program that fails may close half of a record that an earlier leg had.
+        said = re.sub(".*only part of record.*", "", ended.err) if plan.fault else ended.err
+        commands = {*re.findall(r"sluice (rewind .* \d+)", said)}
         if not commands or start not in self.ever or not (plan.creates or self.per_file):
             return False
         self.check()
@@ -209,7 +220,9 @@ class Run:
         plan = self.plan(start, draw.randint(1, 5), creates=draw.random() < 0.3)
         faults = ["kill", "kill", "exception", "stall"]
         faults += [] if self.keeps_files else ["power cut", "full disk"]
-        faults += ["close and fail"] * (self.sharing != "ranks" and len(plan.records) > 1)
+        # Only a record that lacks what all earlier ones had is withheld after a plain close.
+        if self.sharing != "ranks" and len(plan.records) > 1 and not self.had_short_record:
+            faults.append("close and fail")
         fault = draw.choice(faults) if not is_last and draw.random() < 0.6 else ""
         if fault and fault != "stall":
             times = [time for time, _, _ in plan.records][fault == "close and fail" :]
@@ -217,6 +230,7 @@ class Run:
             plan.strikes_at = draw.choice(times), draw.choice(FIELDS)
         plan.is_short = not fault and start == len(self.saved) and draw.random() < 0.15
         plan.is_short &= plan.records[-1][0] not in self.ever
+        self.had_short_record |= plan.is_short
         self.run_legal(plan, stalls=fault == "stall")
         if not is_last and draw.random() < (0.6 if fault == "stall" else 0.25):
             self.move_to_new_cluster()
