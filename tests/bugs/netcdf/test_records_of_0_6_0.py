@@ -70,7 +70,7 @@ def test_a_shared_file_of_0_6_0_goes_on_with_other_ranks(lab: Lab) -> None:
     for ranks, first, end in (3, 2, 2), (2, 2, 3), (3, 3, 4):
         ended = launch(on(ranks, model, first, end), *archive)
         expect(ended.code == 0, ended)
-    saved = xarray.open_zarr("out/his.zarr")
+    saved = xarray.open_zarr("out/his.zarr")  # type: ignore[no-untyped-call]
     expect(saved["u"].values[:, 0].tolist() == [10, 11, 12, 13], saved)
     expect((saved["cloud"].values == 7).all(), saved)
 
