@@ -57,7 +57,9 @@ double Forecast::StallAtBest(std::uint32_t nodes) const {
 }
 
 double Forecast::StepsInMemory(std::uint32_t nodes) const {
-  const std::uint32_t left = nodes - std::min(nodes, policy_.parity * nodes_per_domain_);
+  const auto of_a_rack = static_cast<std::uint32_t>(racks_ > 1 ? DivideUp(nodes, racks_) : 0);
+  const std::uint32_t for_repair = std::max(policy_.parity * nodes_per_domain_, of_a_rack);
+  const std::uint32_t left = nodes - std::min(nodes, for_repair);
   return left * node_memory_ / (double(model_.step_bytes) * Overhead(nodes));
 }
 

@@ -397,7 +397,8 @@ class SLUICE_API Client {
   [[nodiscard]] Result<std::uint32_t> NewAttempt(std::string_view stream, Step first,
                                                  Timeout timeout = kDefaultTimeout) const;
   // The same, but it changes nothing and fails with kConflict if it would discard a step, other
-  // than one that only subscribers with a `max_lag` hold and may still skip.
+  // than one that only subscribers with a `max_lag` hold and may still skip, or if it would spare a
+  // consumer the news of a loss.
   [[nodiscard]] Result<std::uint32_t> NewAttemptIfRead(std::string_view stream, Step first,
                                                        Timeout timeout = kDefaultTimeout) const;
   // Makes room for new names, by forgetting the finished streams that GetStatus no longer lists. A

@@ -16,6 +16,7 @@
 #include "core/streams/history.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
+#include "core/streams/portable.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -58,6 +59,11 @@ Status Apply(StreamContext& context, const Rewind& rewind) {
     if (MayBeSkipped(state.steps.at(step->second))) continue;
     stream.late.held_at = 0;  // It will not come again.
     return Fail(Code::kConflict, "{} is not read yet", NameOf(context.name, step->first));
+  }
+  if (rewind.spares_steps && HasUntoldLoss(stream) && stream.loss.value().Covers(rewind.first)) {
+    stream.late.held_at = 0;
+    return Fail(Code::kConflict, "stream {} may have lost steps, and its readers are not told yet",
+                Quoted(context.name));
   }
   if (rewind.first < stream.news.dropped_groups_reached) {
     return Fail(Code::kTooLarge,
