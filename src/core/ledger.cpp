@@ -373,6 +373,8 @@ Outcome Ledger::Execute(StreamCommand& command) {
                        : MarksOf(context.stream, resume->consumer);
   } else if (const auto* release = std::get_if<Release>(&command.action)) {
     outcome.read = MarksOf(context.stream, release->consumer);
+  } else if (const auto* confirm = std::get_if<Confirm>(&command.action)) {
+    outcome.discarded_marks = DiscardedMarksOf(context.stream, confirm->consumer);
   }
   if (added && (!acts || !room || IsBlank(context.stream))) {
     state_.streams.erase(entry);

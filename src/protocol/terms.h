@@ -49,6 +49,13 @@ struct Named {
   std::optional<T> body{};
 };
 
+// A consumer's marks, which the rewind that ended `attempt` took. See core/streams/read_marks.h.
+struct DiscardedMarks {
+  Attempt attempt = 0;
+  std::vector<Step> steps{};
+  bool operator==(const DiscardedMarks&) const = default;
+};
+
 struct Consumer {
   std::string group;
   Rank rank = 0;

@@ -284,6 +284,7 @@ struct Outcome {
   std::vector<core::Unaccepted> unaccepted{};
   std::vector<Step> read{};
   bool checks_repeat = false;
+  std::optional<core::DiscardedMarks> discarded_marks{};
 };
 
 }  // namespace sluice::wire

@@ -1,5 +1,6 @@
 """Finds a step again in a process that has unpickled it, as dask's workers do."""
 
+import contextlib
 import functools
 import os
 from typing import NamedTuple
@@ -7,6 +8,7 @@ from typing import NamedTuple
 from . import _native
 from .errors import (
     AlreadyFreedError,
+    DataLostError,
     EndOfStreamError,
     IncompleteError,
     NotYetError,
@@ -56,7 +58,7 @@ def _step(process: int, place: Place, timeout: float | None) -> _native.Step:
     if place.number not in observer.steps(timeout):  # It was complete, so waiting is of no use.
         timeout = 1 if timeout is None else min(timeout, 1)
     try:
-        step = observer.open(place.number, timeout)
+        step = _open_though_in_doubt(observer, place.number, timeout)
     except (NotYetError, IncompleteError, EndOfStreamError, ProducerLostError) as error:
         gone = RewoundError(f"{place} has been discarded {_REPLACED}")
         gone.step = place.number
@@ -64,6 +66,15 @@ def _step(process: int, place: Place, timeout: float | None) -> _native.Step:
     if step.fingerprint() != place.fingerprint:
         raise AlreadyFreedError(f"{place} has been replaced {_REPLACED}")
     return step
+
+
+def _open_though_in_doubt(
+    observer: _native.Observer, number: int, timeout: float | None
+) -> _native.Step:
+    """Each observer is told once of steps in doubt. Whoever opened the original has been told."""
+    with contextlib.suppress(DataLostError):
+        return observer.open(number, timeout)
+    return observer.open(number, timeout)
 
 
 # A client stays with its first cluster, so the next one in the same folder needs another.

@@ -10,13 +10,19 @@ constexpr auto kLastOfRun = &std::pair<Step, Step>::second;
 
 }  // namespace
 
-bool KnownReads::Has(Step step) const {
-  const auto run = std::ranges::lower_bound(had_, step, {}, kLastOfRun);
-  return run != had_.end() && run->first <= step;
+bool KnownReads::Has(const Runs& runs, Step step) {
+  const auto run = std::ranges::lower_bound(runs, step, {}, kLastOfRun);
+  return run != runs.end() && run->first <= step;
+}
+
+void KnownReads::NoteUnlessHad(const Runs& had, const std::vector<Step>& marks) {
+  for (const Step step : marks) {
+    if (!Has(had, step)) lacked_ = std::min(step, lacked_.value_or(step));
+  }
 }
 
 void KnownReads::Add(Step step) {
-  if (Has(step)) return;
+  if (Has(had_, step)) return;
   const auto join_next = [this](auto run) {
     run->second = std::next(run)->second;
     had_.erase(std::next(run));
@@ -28,9 +34,7 @@ void KnownReads::Add(Step step) {
 }
 
 void KnownReads::See(std::vector<Step> marks, LogIndex at) {
-  for (const Step step : marks) {
-    if (!Has(step)) lacked_ = std::min(step, lacked_.value_or(step));
-  }
+  NoteUnlessHad(had_, marks);
   if (at < seen_at_) return;
   seen_ = std::move(marks);
   seen_at_ = at;
@@ -60,7 +64,15 @@ void KnownReads::Doubt(const std::vector<Step>& read, Step first) {
   }
 }
 
-void KnownReads::ForgetFrom(Step first) {
+void KnownReads::SeeDiscarded(const std::optional<core::DiscardedMarks>& marks, core::Attempt present) {
+  if (marks && had_before_rewinds_.contains(marks->attempt)) {
+    NoteUnlessHad(had_before_rewinds_.at(marks->attempt), marks->steps);
+  }
+  had_before_rewinds_.erase(had_before_rewinds_.begin(), had_before_rewinds_.lower_bound(present));
+}
+
+void KnownReads::ForgetFrom(Step first, core::Attempt ended) {
+  had_before_rewinds_.emplace(ended, had_);
   inherited_end_ = std::min(inherited_end_, first);
   std::erase_if(had_, [first](const auto& run) { return run.first >= first; });
   if (!had_.empty()) had_.back().second = std::min(had_.back().second, first - 1);

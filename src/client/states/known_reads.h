@@ -1,11 +1,13 @@
 // What a reader can account for of its consumer's reads. See core/streams/read_marks.h.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/basics.h"
+#include "protocol/terms.h"
 #include "sluice/model.h"
 
 namespace sluice::client {
@@ -24,17 +26,24 @@ class KnownReads {
   // before.
   void GoOnAfterSalvage(const std::vector<Step>& read);
   void Doubt(const std::vector<Step>& read, Step first);
-  void ForgetFrom(Step first);
+  // For the rewind that has ended that attempt.
+  void ForgetFrom(Step first, core::Attempt ended);
+  // What the rewinds before the `present` attempt have set aside.
+  void SeeDiscarded(const std::optional<core::DiscardedMarks>& marks, core::Attempt present);
 
   [[nodiscard]] const std::vector<Step>& seen() const { return seen_; }
   // A step that another reader has had instead.
   [[nodiscard]] std::optional<Step> lacked() const { return lacked_; }
 
  private:
-  [[nodiscard]] bool Has(Step step) const;
-
   // First and last, sorted. Beyond many of them, it takes the lowest gaps for its own.
-  std::vector<std::pair<Step, Step>> had_;
+  using Runs = std::vector<std::pair<Step, Step>>;
+
+  [[nodiscard]] static bool Has(const Runs& runs, Step step);
+  void NoteUnlessHad(const Runs& had, const std::vector<Step>& marks);
+
+  Runs had_;
+  std::map<core::Attempt, Runs> had_before_rewinds_;  // Until SeeDiscarded.
   Step inherited_end_ = 0;
   std::vector<Step> seen_;
   LogIndex seen_at_ = 0;

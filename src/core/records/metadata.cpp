@@ -264,6 +264,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   for (const auto& [named, marks] : stream.readers.marks) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * (kRunOfRanks + kReadMarks);
   }
+  for (const auto& [named, marks] : stream.readers.discarded_marks) {
+    bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * (kRunOfRanks + kReadMarks);
+  }
   for (const auto& [named, marks] : stream.readers.scripts) {
     bytes += Cost(128, 2) + NameCost(named) + marks.runs.size() * kRunOfRanks;
   }

@@ -207,6 +207,7 @@ struct Tags<core::Stream> {
     field(1271, stream.lasting_note);
     field(1272, stream.readers.in_mpi_job);
     field(1360, stream.room.overtaker);
+    field(1520, stream.readers.discarded_marks);
   }
 };
 

@@ -97,8 +97,7 @@ void MakeRoomForGroup(Stream& stream) {
   stream.news.dropped_groups_reached =
       std::max(stream.news.dropped_groups_reached, std::min(oldest->second.reached, stream.End()));
   stream.subscriptions.sizes.Note(oldest->first, oldest->second.ranks);
-  stream.readers.marks.erase(oldest->first);
-  stream.readers.scripts.erase(oldest->first);
+  ForgetMarksOf(stream, oldest->first);
   stream.news.groups.erase(oldest);
 }
 
@@ -187,8 +186,7 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
     return;
   }
   KeepAsLeaver(stream.news, name, std::move(group->second));
-  stream.readers.marks.erase(name);
-  stream.readers.scripts.erase(name);
+  ForgetMarksOf(stream, name);
   stream.news.groups.erase(group);
 }
 

@@ -1,7 +1,6 @@
 #include "core/streams/read_marks.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/text.h"
 #include "protocol/declaration.h"
@@ -43,12 +42,29 @@ void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step) {
 }
 
 void ForgetReadFrom(Stream& stream, Step first) {
-  for (RankRuns<ReadMarks>& ranks : std::views::values(stream.readers.marks)) {
+  for (auto& [group, ranks] : stream.readers.marks) {
+    for (const auto& [first_rank, run] : ranks.runs) {
+      if (run.value.empty() || std::ranges::min(run.value) < first) continue;
+      stream.readers.discarded_marks[group].Set(first_rank, run.end,
+                                                DiscardedMarks{stream.epochs.attempt, run.value});
+    }
     ranks.Change(0, ranks.End(), [first](std::optional<ReadMarks> marks) {
       if (marks) std::erase_if(*marks, [first](Step step) { return step >= first; });
       return marks;
     });
   }
+}
+
+void ForgetMarksOf(Stream& stream, const std::string& group) {
+  stream.readers.marks.erase(group);
+  stream.readers.discarded_marks.erase(group);
+  stream.readers.scripts.erase(group);
+}
+
+std::optional<DiscardedMarks> DiscardedMarksOf(const Stream& stream, const Consumer& consumer) {
+  const auto ranks = stream.readers.discarded_marks.find(consumer.group);
+  if (ranks == stream.readers.discarded_marks.end()) return std::nullopt;
+  return ranks->second.Find(consumer.rank);
 }
 
 ReadMarks MarksOf(const Stream& stream, const Consumer& consumer) {

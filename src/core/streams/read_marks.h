@@ -7,6 +7,9 @@
 // opens and releases in different processes. A release with no open, as an operator's is, leaves no
 // mark.
 //
+// A rewind that leaves a consumer no mark would hide the earlier ones that those had pushed out. So
+// they are set aside, and a reader is shown them when it confirms the rewind.
+//
 // A script remembers nothing, so the stream notes for it that a program has read since it began.
 // A step that the script had opened first does not count: it may have run the program on that one.
 #pragma once
@@ -18,9 +21,13 @@ namespace sluice::core {
 // Before the pin of a step that its program has had is ended.
 void NoteDropped(StagedStep& staged, const Unpin& unpin);
 void NoteReadAndReleased(Stream& stream, const Consumer& consumer, Step step);
+// For a rewind, before it begins the next attempt.
 void ForgetReadFrom(Stream& stream, Step first);
+void ForgetMarksOf(Stream& stream, const std::string& group);
 
 [[nodiscard]] ReadMarks MarksOf(const Stream& stream, const Consumer& consumer);
+[[nodiscard]] std::optional<DiscardedMarks> DiscardedMarksOf(const Stream& stream,
+                                                             const Consumer& consumer);
 // For a new reader. It counts what earlier ones have opened, since their releases may come late.
 [[nodiscard]] std::vector<Step> ReadByEarlierReaders(const State& state, const Stream& stream,
                                                      const Consumer& consumer);

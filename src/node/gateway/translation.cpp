@@ -78,7 +78,7 @@ core::Command ForLedger(wire::ImportDormant import) { return Translated(import);
 wire::Outcome ForClient(core::Outcome outcome) {
   // It names them all, so that a new one cannot be forgotten here.
   auto& [error, needs_body, epoch, index, to_check, read_in, life, closed, tenure, first_step,
-         rank_taken_at, gaps_told, unaccepted, read, checks_repeat] = outcome;
+         rank_taken_at, gaps_told, unaccepted, read, checks_repeat, discarded_marks] = outcome;
   return {std::move(error),
           needs_body,
           epoch,
@@ -93,7 +93,8 @@ wire::Outcome ForClient(core::Outcome outcome) {
           gaps_told,
           std::move(unaccepted),
           std::move(read),
-          checks_repeat};
+          checks_repeat,
+          std::move(discarded_marks)};
 }
 
 }  // namespace sluice::node

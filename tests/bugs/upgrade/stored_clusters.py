@@ -7,6 +7,7 @@ import json
 import secrets
 import shutil
 import socket
+import uuid
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -99,5 +100,9 @@ def extract(name: str) -> None:
     key.touch(mode=0o600)
     named = json.loads(key.with_suffix(".json").read_text())["cluster_id"]
     key.write_text(json.dumps({"cluster_id": named, "key": secrets.token_hex(32)}))
+    # The machine that recorded it would otherwise see a removed memory as only out of sight.
+    boot_id = HOME / "boot-id"
+    boot_id.write_text(f"{uuid.uuid4()}\n")
+    run("mount", "--bind", boot_id, "/proc/sys/kernel/random/boot_id").must()
     for note in Path("/dev/shm").glob("*/log/boot"):
-        note.write_text(Path("/proc/sys/kernel/random/boot_id").read_text())
+        note.write_text(boot_id.read_text())
