@@ -91,7 +91,8 @@ Result<std::uint32_t> MakeWay(const Client& client, const std::string& stream, c
   }
   return Fail(Code::kConflict,
               "stream {} has steps of an earlier run that are not read yet, or are lost and not "
-              "yet reported; run its readers, or set the parameter FirstStep to discard them from that step on",
+              "yet reported; run its readers, or set the parameter FirstStep to discard them from "
+              "that step on",
               Quoted(stream));
 }
 

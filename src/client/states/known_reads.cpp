@@ -64,7 +64,8 @@ void KnownReads::Doubt(const std::vector<Step>& read, Step first) {
   }
 }
 
-void KnownReads::SeeDiscarded(const std::optional<core::DiscardedMarks>& marks, core::Attempt present) {
+void KnownReads::SeeDiscarded(const std::optional<core::DiscardedMarks>& marks,
+                              core::Attempt present) {
   if (marks && had_before_rewinds_.contains(marks->attempt)) {
     NoteUnlessHad(had_before_rewinds_.at(marks->attempt), marks->steps);
   }

@@ -213,7 +213,7 @@ struct Readers {
   bool in_mpi_job = false;                             // See Resume.
   std::map<std::string, RankRuns<ReadMarks>> marks{};  // By group. See streams/read_marks.h.
   std::map<std::string, RankRuns<DiscardedMarks>> discarded_marks{};  // Likewise.
-  std::map<std::string, RankRuns<bool>> scripts{};     // Likewise. True if one has been displaced.
+  std::map<std::string, RankRuns<bool>> scripts{};  // Likewise. True if one has been displaced.
 };
 
 // streams/news.h begins each attempt, and streams/doubt.h each era.

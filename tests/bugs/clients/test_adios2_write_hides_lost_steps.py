@@ -1,5 +1,4 @@
-"""After a reboot, an ADIOS2 `Write` without `FirstStep` does not wipe out the news of lost steps.
-"""
+"""After a reboot, an ADIOS2 `Write` without `FirstStep` keeps the news of lost steps."""
 
 from lab import Lab, expect
 from lab.adios import adios

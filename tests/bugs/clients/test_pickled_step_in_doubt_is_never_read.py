@@ -8,8 +8,8 @@ from lab import Lab, error_of, expect
 def test_pickled_step_in_doubt_is_never_read(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(7, init=("--parity", 2))
     cluster.start_all()
-    for step in range(6):  # Some have a copy on a node that stays.
-        cluster.put(step, b"kept")
+    for kept in range(6):  # Some have a copy on a node that stays.
+        cluster.put(kept, b"kept")
     voters = [node["id"] for node in cluster.await_protected()["nodes"] if node["voter"]][:3]
     if trigger:
         cluster.wipe(*voters)

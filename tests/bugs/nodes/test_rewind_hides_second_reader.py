@@ -1,5 +1,4 @@
-"""A reader is fenced if another has taken its steps, also when a rewind discards the last of them.
-"""
+"""A reader is fenced if another has taken its steps, also if a rewind discards the last of them."""
 
 import sluice
 from lab import Lab, declaration, expect, filled
