@@ -67,6 +67,10 @@ Each variable is appended once, and each sync costs an `fdatasync`, for the firs
 program's record from a dead one's. A tile that has fewer variables than another died in mid-record, and is dropped. If all die at the same
 variable, the step has what the real files have.
 
+The real model's baroclinic gyre, with four tiles in one process, was stopped just after its first two means, and restarted in a new cluster.
+Once `sluice run` got SIGTERM, and sent the eight held records itself. Once it got SIGKILL, and the next launch did. Both times the three
+archives had every time, and the first tile's values were those of an unbroken run with real files.
+
 The same way serves a file whose unlimited dimension no variable has. To send that at its close would give readers a false step from a
 program that defines its fields later. Only the end of the command tells the two apart.
 
