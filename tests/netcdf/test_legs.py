@@ -114,16 +114,33 @@ def test_an_archive_may_be_thin_or_moved_away(elsewhere: tuple[str, str], option
     ("change", "options", "why"),
     [
         ("f['u'].units = 'K'", [], "'u' has changed its units"),
+        ("f['h'][1, 2] = 8", [], "'h' has changed its values"),
         ("pass", ["--archive-options", "--mean 2"], "other --archive-options"),
     ],
 )
 def test_a_leg_that_does_not_fit_its_archive(change: str, options: list[str], why: str) -> None:
-    launch(model("leg([1, 2])"), readers=ARCHIVE)
-    program = model(f"f = create(); {change}; write(f, 0, 3); f.sync(); os.mkdir('on'); f.close()")
+    head = "f = create(depth={}); f.createVariable('h', 'f4', ('x', 'x'))[:] = 7".format
+    for time in 1, 2:
+        launch(model(f"{head(time)}; write(f, 0, {time}); f.close()"), readers=ARCHIVE)
+    program = model(f"{head(2)}; {change}; write(f, 0, 3); f.sync(); os.mkdir('on'); f.close()")
     assert why in launch(program, *options, readers=ARCHIVE, exits=1)
     assert not Path("on").exists()
     launch(program, readers=("--archive", "new", "--archive-options", "--take-over"))
     assert (archived(), archived("new/his.zarr")) == ([1, 2], [3])
+
+
+def test_an_archive_owes_no_step_that_lacks_its_arrays(elsewhere: tuple[str, str]) -> None:
+    readers = (*ARCHIVE, "--archive-options", "--arrays u")
+    program = """
+    leg([1], "his_1.nc")
+    with create("his_2.nc") as file:
+        file.renameVariable("u", "w")
+        write(file, 0, 2, "vw")
+    """
+    rules = "stream = his"
+    launch(model(program), rules=rules, readers=readers)
+    launch(model("leg([3], 'his_3.nc')"), *elsewhere, rules=rules, readers=readers)
+    assert archived() == [1, 3]
 
 
 def test_no_leg_goes_on_behind_a_record_that_was_never_delivered(client: sluice.Client) -> None:

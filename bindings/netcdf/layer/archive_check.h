@@ -1,7 +1,7 @@
 // What a leg makes sure of before its first put, so that its archive can take it and has no gap.
 #pragma once
 
-#include "layer/standing.h"
+#include "layer/leg_start.h"
 #include "settings/launch.h"
 
 namespace sluice::netcdf {
@@ -18,9 +18,8 @@ struct ArchiveCheck {
                                                const Sight& sight);
 
   [[nodiscard]] Gap GapBefore(Step step) const;
-  // Whether it would take steps of that declaration from there on.
-  [[nodiscard]] Status CheckTakes(Step step, const Standing& standing,
-                                  const Declaration& declaration) const;
+  // Whether it would take that file's steps from there on.
+  [[nodiscard]] Status CheckTakes(const Start& start, Step step, const Standing& standing) const;
   // An archive that never got a step then differs from one that its user has moved away. False if
   // the store cannot be written.
   [[nodiscard]] bool MarkAwaited() const;

@@ -223,9 +223,11 @@ Result<Channel::Decision> Channel::DecideAsTile(const Start& start) {
     return note.launch == launch() && note.tiles == address_.tiles;
   });
   // A rewind lowers that count, so a decision holds only in the attempt that it leads to.
-  for (std::uint64_t turn = 0;; ++turn) {
+  constexpr int kMostTries = 64;
+  for (std::uint64_t turn = 0, tries = 0; tries < kMostTries; ++turn) {
     if (std::error_code error; fs::exists(PathInLaunch("start", turn + 1, put_before), error))
       continue;
+    ++tries;
     Result<Decision> decision =
         CostlyWordOfFirstTile(PathInLaunch("start", turn, put_before), [&] {
           return DecideForTiles(start).map([](const Decision& made) { return Encode(made); });
@@ -233,13 +235,16 @@ Result<Channel::Decision> Channel::DecideAsTile(const Start& start) {
     if (!decision) return decision;
     if (sight = Look(); !sight) return Fail(sight.error());
     // It was made for a leg that died before its first put.
-    if (decision->time != TimeBitsOf(start.note) && sight->image.end <= decision->step) continue;
+    const bool is_due =
+        decision->rewinds && core::AttemptOf(sight->image.epoch) == decision->attempt;
+    if (decision->time != TimeBitsOf(start.note) && (is_due || sight->image.end <= decision->step))
+      continue;
     if (start.step.value_or(decision->step) != decision->step &&
         core::AttemptOf(sight->image.epoch) <= decision->attempt + (decision->rewinds ? 1 : 0)) {
       return Fail(Code::kConflict, "this tile goes on from step {}, and another from step {}",
                   start.step.value_or(0), decision->step);
     }
-    if (decision->rewinds && core::AttemptOf(sight->image.epoch) == decision->attempt) {
+    if (is_due) {
       const Status rewound = Rewind(*decision, sight->image.index);
       if (!rewound && rewound.error().code != Code::kConflict) return Fail(rewound.error());
       if (sight = Look(); !sight) return Fail(sight.error());
@@ -254,6 +259,7 @@ Result<Channel::Decision> Channel::DecideAsTile(const Start& start) {
       return decision;
     });
   }
+  return Fail(Code::kConflict, "another program keeps writing or rewinding its stream");
 }
 
 // Every leg had the first tile, but this one may be ahead of that.
@@ -356,7 +362,7 @@ Result<Owed> Channel::CheckArchive(const Start& start, Step step, const Notes& n
   return ArchiveCheck::Of(address_.stream, address_.store, process_.settings(), notes, sight)
       .and_then([&](const ArchiveCheck& check) {
         return CheckNoGap(check, step).and_then([&](Step owed_from) {
-          return check.CheckTakes(step, standing, start.layout.declaration).map([&] {
+          return check.CheckTakes(start, step, standing).map([&] {
             return Owed{owed_from, !check.MarkAwaited()};
           });
         });

@@ -103,6 +103,7 @@ class File {
   [[nodiscard]] std::string LackOf(std::uint64_t index) const;
   [[nodiscard]] Status Advance(Occasion occasion);
   [[nodiscard]] Status Send(Record& record, bool is_in_doubt, bool is_last);
+  [[nodiscard]] std::optional<Source> FixedPiece(std::size_t id);
   [[nodiscard]] Status AddPieces(Record& record, Step step, std::vector<Source>& pieces);
   [[nodiscard]] Status AddWithEdges(const Source& piece, const Variable& variable,
                                     std::vector<Source>& pieces);

@@ -90,8 +90,9 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
         first_step_ ? std::optional(*first_step_ + next_) : std::nullopt;
     const bool overwrites = !has_begun_ && next_ < sent_end_;
     if (overwrites) arrears_ = ArrearsAfterRewind();
-    const Result<Step> begun = outlet_->Begin(
-        {note, *layout_, step, overwrites, shares_ && shares_->keeps_all() ? nullptr : team()});
+    const Result<Step> begun =
+        outlet_->Begin({note, *layout_, std::bind_front(&File::FixedPiece, this), step, overwrites,
+                        shares_ && shares_->keeps_all() ? nullptr : team()});
     if (!begun) return Fail(begun.error());
     if (Status told = Agreed(place_.Announce(tile_, true)); !told) return told;
     first_step_ = *begun - next_;
@@ -121,6 +122,14 @@ Status File::Send(Record& record, bool is_in_doubt, bool is_last) {
   return outlet_->Put(std::move(note), layout_->declaration, pieces, is_in_doubt).map([&] {
     if (shares_) shares_->Retire(next_ - 1);
   });
+}
+
+std::optional<Source> File::FixedPiece(std::size_t id) {
+  const std::optional<Layout::Part>& part = layout_->parts[id];
+  if (!part || !fixed_[id].whole()) return std::nullopt;
+  Source piece = part->piece;
+  piece.data = fixed_[id].All(header_.variables[id]).data() + part->offset_bytes;
+  return piece;
 }
 
 Status File::AddPieces(Record& record, Step step, std::vector<Source>& pieces) {

@@ -12,6 +12,8 @@ struct Layout;
 struct Start {
   const Note& note;
   const Layout& layout;
+  // This rank's piece of a fixed array, by its place in the layout, if it has written all of that.
+  std::function<std::optional<Source>(std::size_t)> fixed_piece;
   std::optional<Step> step;  // If the file has had records before.
   bool overwrites = false;
   const Team* team = nullptr;  // If several ranks share the file. They all begin together.
