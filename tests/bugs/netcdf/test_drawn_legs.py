@@ -46,11 +46,8 @@ def brief(record: Record) -> object:
 
 
 def is_in_use(folder: Path) -> bool:
-    for link in Path("/proc").glob("[0-9]*/cwd"):
-        with contextlib.suppress(OSError):
-            if link.readlink() == folder:
-                return True
-    return False
+    """By any thread, since a process's first may end before the others."""
+    return str(folder) in run("sh", "-c", "readlink /proc/*/task/*/cwd", quiet=True).text
 
 
 class Run:
