@@ -69,3 +69,17 @@ limit needs, but for only 10 s of a silent cluster.
 kept files, holes, short records, kills, exceptions, power cuts, full disks, stalled archives, new clusters, copied stubs
 and legs that must be refused. The same calls make real files, and every step, row and stub is compared with those. With
 this page's changes, but before the notes were redesigned, 15 of its first 36 seeds failed.
+
+## PnetCDF's own tests
+
+46 of the C tests of PnetCDF 1.12.3 ran on two ranks, with every file diverted: under Open MPI with that release, and
+under MPICH 4.3 with 1.14.1. 25 passed with exit code 0, and one more only says that it is skipped. MPICH gave the same,
+but for one that fails without Sluice too. 17 were refused with a reason, mostly since they create one file again and again,
+write to a record that has left, or use `vard`. Two write no matching file. One hung, which was
+[a bug](bugs/ranks_with_other_modes_hang.md).
+
+## What a long launch costs
+
+With three nodes of 64 MiB on a busy machine, 600 dated files of one record took 8.5 s, and ending their archives 7 s
+more. An archived stream stays in the ledger with its name and its claim, so such nodes remember only about 1,200 of
+them. The launch then fails, and says so. The rule `stream =` has no such limit.

@@ -65,6 +65,14 @@ Status LeaveMark(const Opening& opening) {
   return opening.team ? opening.team->Agree(own) : own;
 }
 
+// PnetCDF would open the file, but give an error to only some ranks.
+bool ModesDiffer(const Opening& opening) {
+  const auto mode = static_cast<std::uint32_t>(opening.mode);
+  std::array<std::uint64_t, 2> most{mode, ~mode};
+  opening.team->Max(most);
+  return most[0] + most[1] != UINT32_MAX;
+}
+
 int Divert(const sluice_netcdf_call& call, Place place) {
   Opening opening{call, call.mode, std::move(place)};
   if (call.route == kSluiceNetcdfAlone) {
@@ -73,6 +81,8 @@ int Divert(const sluice_netcdf_call& call, Place place) {
     Result<std::unique_ptr<Team>> team = Team::Of(call.library, call.ranks);
     if (!team) return Failed(opening.place, team.error());
     opening.team = std::move(*team);
+    if (call.route == kSluiceNetcdfPnetcdf && ModesDiffer(opening))
+      return Failed(opening.place, {Code::kInvalidArgument, "its ranks must all give one mode"});
   }
   if (const int status = ObstacleTo(opening); status != NC_NOERR) return status;
   const Status ready =
