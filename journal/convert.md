@@ -61,6 +61,8 @@ of the archive and the file's name, of its rows' fingerprints, and of its form.
 
 ## What CDO needs
 
+This is as of 0.6.0. Views now share [one layout](the-models-own-file.md) with it, which infers less.
+
 | Trap | What a file gets |
 |---|---|
 | The first axis is taken for the time | The time is the axis, also in folders of 0.5.0, and if it had an axis of one place |

@@ -95,6 +95,8 @@ struct Manifest {
   // By array: what Zarr's files say otherwise than the declaration, or xarray would misread it.
   std::set<std::size_t> hidden_marks{};              // See large_integers.h.
   std::map<std::size_t, std::string> plain_units{};  // See missing_times.h.
+  // If it was surveyed. Each client that reads it keeps its index lists, so threads share one.
+  bool has_lists = false;
 
   [[nodiscard]] const Coverage& Filled(std::size_t array) const {
     return coverages[coverage_of[array]];

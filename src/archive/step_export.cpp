@@ -253,7 +253,9 @@ Status StepExport::SaveBatch(const Batch& batch, const Client& client, ByteSpan 
       manifest_.findings.clashes.insert(clashes.begin(), clashes.end());
     });
   };
-  Status status = Observe(client, live_, options_.patience).and_then(get).and_then(save);
+  Status status = Observe(manifest_.has_lists ? context_.client : client, live_, options_.patience)
+                      .and_then(get)
+                      .and_then(save);
   Touch(context_.folder);
   return status;
 }

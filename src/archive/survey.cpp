@@ -110,6 +110,7 @@ Status SurveyArrays(const OpenStep& step, Timeout patience, Manifest& manifest) 
     const client::Covering* const covering = &asked[next++];
     boxes_of_one = std::max<std::size_t>(covering->boxes.size(), step.declaration().participants);
     const Cut::Family* const family = covering->Family();
+    manifest.has_lists = manifest.has_lists || family != nullptr;
     const Digest lists = family != nullptr ? family->decomposition : Digest();
     const auto [number, is_new] =
         alike.try_emplace(DigestOf(Encode(Cutting{array.shape, lists, covering->boxes})));

@@ -89,7 +89,7 @@ class HelpingPart {
       sources.emplace_back(LiveStep{recipe_.stream, step.step, step.fingerprint},
                            options_.patience);
     }
-    return SourceStep::Survey(sources, crew_).and_then([&] {
+    return SourceStep::Survey(sources, connected_.client, crew_).and_then([&] {
       return share_.value().Write(order.round, sources, options_.part, crew_);
     });
   }

@@ -12,8 +12,8 @@
 
 namespace sluice::archive {
 
-Status SourceStep::Survey(std::deque<SourceStep>& steps, Crew& crew) {
-  return crew.Run(steps.size(), [&](std::size_t number, const Client& client, ByteSpan) {
+Status SourceStep::Survey(std::deque<SourceStep>& steps, const Client& client, Crew& crew) {
+  return crew.RunOffline(steps.size(), [&](std::size_t number, ByteSpan) {
     SourceStep& source = steps[number];
     return source.OpenFor(client).and_then(
         [&](const OpenStep& step) { return source.Describe(step); });
@@ -25,6 +25,7 @@ Status SourceStep::Describe(const OpenStep& step) {
   fixed_sum_ = client::ArchiveCalls::FixedSumOf(step);
   std::ranges::for_each(manifest_.declaration.arrays, dataset::SpellOutSign);
   return SurveyArrays(step, patience_, manifest_).map([&] {
+    if (manifest_.has_lists) for_all_ = step;
     for (std::size_t array = 0; array < manifest_.declaration.arrays.size(); ++array) {
       const ArraySpec& spec = manifest_.declaration.arrays[array];
       if (manifest_.FilledBytes(array) == 0 && manifest_.HasHoles(array) && !spec.fixed) continue;
@@ -39,6 +40,7 @@ std::optional<std::size_t> SourceStep::Find(std::string_view array) const {
 }
 
 Result<OpenStep> SourceStep::OpenFor(const Client& client) {
+  if (for_all_) return *for_all_;
   std::unique_lock lock(mutex_);
   if (const auto known = opened_.find(&client); known != opened_.end()) return known->second;
   lock.unlock();

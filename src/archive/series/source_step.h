@@ -16,7 +16,8 @@ class SourceStep {
   SourceStep(LiveStep live, Timeout patience) : live_(std::move(live)), patience_(patience) {}
 
   // Opens the steps side by side, and finds out what was put of each.
-  [[nodiscard]] static Status Survey(std::deque<SourceStep>& steps, Crew& crew);
+  [[nodiscard]] static Status Survey(std::deque<SourceStep>& steps, const Client& client,
+                                     Crew& crew);
 
   [[nodiscard]] const LiveStep& live() const { return live_; }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
@@ -47,6 +48,7 @@ class SourceStep {
   Manifest manifest_;
   std::uint64_t fixed_sum_ = 0;
   std::map<std::string_view, std::size_t> places_;
+  std::optional<OpenStep> for_all_;  // If it has lists.
   std::mutex mutex_;
   std::map<const Client*, OpenStep> opened_;
 };

@@ -90,7 +90,7 @@ Status SeriesStore::ShowMasks() {
 
 Status SeriesStore::Append(const Arrival& arrival) {
   std::deque<SourceStep>& steps = arrival.steps;
-  return SourceStep::Survey(steps, context_.crew)
+  return SourceStep::Survey(steps, arrival.client, context_.crew)
       .and_then([&] { return MakeWay(arrival); })
       .and_then([&] { return Admit(arrival); })
       .and_then([&](Additions additions) {

@@ -10,20 +10,16 @@ RANKS = 16
 THREADS = 8
 
 
-@open_bug("each_archive_thread_keeps_the_mesh")
+@open_bug("each_archive_thread_keeps_the_mesh", by_chance=True)
 def test_each_archive_thread_keeps_the_mesh(lab: Lab, trigger: bool) -> None:
     """Each of an archive's threads takes 30 MiB, however large the step is.
 
     Sixteen ranks put two steps of a mesh of 2^25 cells, 128 MiB each, and own runs of 256 cells.
     Eight threads should take 240 MiB, and take 133 if the same values are put as boxes. With index
-    lists they take about 1,000 MiB, and `sluice export` as much. That grows with the mesh: a list
-    of 2^26 entries over three axes takes 4.5 GiB, for a step of 257 MiB.
+    lists they take about 500 MiB, and one thread alone takes 380.
 
-    Cause: src/archive/crew.cpp, Crew::Run, gives each thread a client of its own. Each reads and
-    keeps the whole step's tables (src/client/tables/tables.cpp, StepLists::CutOf), and up to 256
-    MiB of plans beside them (src/client/lists/known_cuts.cpp, KnownCut::Keep).
-
-    Rule: the threads of one process share one copy of a step's lists, and one budget for plans.
+    Cause: the threads share one copy of the step's lists, but that copy and the plans for its tiles
+    (src/client/lists/known_cuts.cpp, src/client/states/past_plans.cpp) have budgets of their own.
     """
     cluster = lab.up("--memory", "512MiB")
     field = sluice.Array("u", "float32", (CELLS,), dims=("cell",), fill=-1.0)
