@@ -42,8 +42,10 @@ bool Refounding::Leaderless() const {
 bool Refounding::Quorate(const Testimonies& testimonies) const {
   const Canvass::Roll roll = canvass_.RollOf(testimonies);
   if (roll.silent.empty()) return roll.empty.size() < roll.majority || log_.Unused();
+  const bool rest_could_elect =
+      roll.silent.size() + roll.majority <= ElectorateOf(log_.membership()).size();
   const std::size_t logs_in_common =
-      host_.AreGone({roll.silent.begin(), roll.silent.end()}) ? 1 : 2;
+      rest_could_elect && host_.AreGone({roll.silent.begin(), roll.silent.end()}) ? 1 : 2;
   return roll.silent.size() + roll.empty.size() + logs_in_common <= roll.majority;
 }
 

@@ -371,6 +371,7 @@ Outcome Ledger::Execute(StreamCommand& command) {
     outcome.read = resume->is_new || outcome.epoch != command.epoch
                        ? ReadByEarlierReaders(state_, context.stream, resume->consumer)
                        : MarksOf(context.stream, resume->consumer);
+    outcome.discarded_marks = DiscardedMarksOf(context.stream, resume->consumer);
   } else if (const auto* release = std::get_if<Release>(&command.action)) {
     outcome.read = MarksOf(context.stream, release->consumer);
   } else if (const auto* confirm = std::get_if<Confirm>(&command.action)) {

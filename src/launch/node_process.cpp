@@ -600,7 +600,7 @@ class NodeProcess {
          .metrics_bind = {bind_host_, options_.metrics_port},
          .owner = options_.owner,
          .peak_rss_bytes = [] { return PeakRssBytes(::getpid()); },
-         .list_nodes = std::bind_front(&NodeProcess::ListNodes, this),
+         .list_spares = std::bind_front(&NodeProcess::ListSpares, this),
          .on_founded = std::bind_front(&NodeProcess::NoteFounding, this),
          .on_disk_counts = std::bind_front(&FoundingNotes::NoteLandmark, Notes()),
          .on_flash_given_up = [this] { ForgetMissingFlash(); },
@@ -614,9 +614,9 @@ class NodeProcess {
          .keeps_deleted_arena = std::bind_front(&NodeProcess::KeepDeletedArena, this)});
   }
 
-  void ListNodes(const wire::NodeAddresses& nodes, const wire::ListedAt& at) const {
+  void ListSpares(const wire::SpareContacts& spares) const {
     const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
-    if (const Status listed = wire::ListNodes(file, nodes, at); !listed) {
+    if (const Status listed = wire::ListSpares(file, cluster_.credentials.cluster_id, spares); !listed) {
       spdlog::error(
           "one fault could take every node that the cluster file lists, and it cannot add the "
           "others, so add some by hand: {}",

@@ -277,7 +277,7 @@ Result<Daemon::Ending> Daemon::Run(NodeConfig config, const RunOptions& options)
                  .flash = flash_.get()};
   node_io.peak_rss_bytes = options.peak_rss_bytes;
   node_io.before_log_is_read = [this] { WriteHeldLogBack(); };
-  node_io.list_nodes = options.list_nodes;
+  node_io.list_spares = options.list_spares;
   node_io.on_founded = options.on_founded;
   node_io.on_disk_counts = options.on_disk_counts;
   node_io.on_flash_given_up = options.on_flash_given_up;

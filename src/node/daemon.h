@@ -58,7 +58,7 @@ class Daemon {
     pid_t owner = 0;  // If not 0, the node exits once this process is no longer its parent.
     std::function<std::uint64_t()> peak_rss_bytes;
     // See NodeIo for these six.
-    std::function<void(const wire::NodeAddresses&, const wire::ListedAt&)> list_nodes;
+    std::function<void(const wire::SpareContacts&)> list_spares;
     std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;
     std::function<void(FoundingId, core::Landmark)> on_disk_counts;
     std::function<void()> on_flash_given_up;

@@ -576,7 +576,7 @@ class StagingNode final : public Node {
   Lookout lookout_;
   Outreach outreach_{self_, state(), peers_};
   TrueFolder true_folder_{self_, state(), feed_, proposer_, disk_copy_};
-  ContactList contact_list_{self_, state(), *io_.disk_loop, io_.list_nodes};
+  ContactList contact_list_{self_, state(), *io_.disk_loop, io_.list_spares};
   VitalsMeter vitals_;
   StepTimer step_timer_{state()};  // Every node keeps one, so that a new leader knows the times.
   std::unique_ptr<consensus::Member> member_;

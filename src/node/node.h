@@ -94,8 +94,8 @@ struct NodeIo {
   // Called on the control loop once the node has been removed from the cluster, and may exit. Or
   // with the reason why it may not join.
   std::function<void(const std::optional<Error>& refusal)> on_removed;
-  // Called on the disk's loop, to rewrite the list of nodes in the cluster file.
-  std::function<void(const wire::NodeAddresses&, const wire::ListedAt&)> list_nodes;
+  // Called on the disk's loop, to rewrite the spare contacts in the cluster file.
+  std::function<void(const wire::SpareContacts&)> list_spares;
   // Called on the disk's loop, once the node has caught up with a leader, and again if the founding
   // changes: to record what Past is to say, and which foundings the ledger has gone on from.
   std::function<void(FoundingId, const GivenUpFoundings&)> on_founded;

@@ -107,7 +107,7 @@ struct Outcome {
   std::vector<Unaccepted> unaccepted{};  // For a CommitBatch, in order.
   std::vector<Step> read{};    // For a Resume or a Release: see core/streams/read_marks.h.
   bool checks_repeat = false;  // With `to_check`: the step has the commit's put already.
-  std::optional<DiscardedMarks> discarded_marks{};  // For a Confirm.
+  std::optional<DiscardedMarks> discarded_marks{};  // For a Resume or a Confirm.
 };
 
 }  // namespace sluice::core

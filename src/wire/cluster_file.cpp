@@ -21,6 +21,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::uint32_t kFormat = 1;
+constexpr const char* kSparesKey = "spares";
 constexpr std::size_t kMaxIdBytes = 64;
 constexpr std::size_t kMaxHostBytes = 253;
 constexpr const char* kAcceptLossKey = "accept_loss_after";
@@ -208,6 +209,11 @@ Result<ClusterFile> Read(const std::filesystem::path& path, Trust trust) {
                      .founders = std::move(*founders),
                      .nodes = std::move(*nodes),
                      .listed_at = ListedAtFrom(document)};
+    if (document.contains(kSparesKey)) {
+      auto spares = NodesFrom(document.at(kSparesKey).at("nodes"));
+      if (!spares) return Fail(spares.error());
+      file.spares = {document.at(kSparesKey).at("founding"), std::move(*spares)};
+    }
     file.racks = document.value(kRacksKey, file.racks);
     if (document.contains(kAcceptLossKey)) {
       const Result<Timeout> patience =
@@ -234,6 +240,12 @@ NodeAddresses ClusterFile::Contacts() const {
   NodeAddresses contacts;
   for (const Address& founder : founders) contacts.emplace(contacts.size(), founder);
   return contacts;
+}
+
+NodeAddresses ClusterFile::ContactsAndSpares() const {
+  NodeAddresses all = spares.nodes;
+  all.merge(Contacts());
+  return all;
 }
 
 std::span<const Card> ClusterFile::CardsAt(const Address& address) const {
@@ -382,6 +394,7 @@ Status ListNodes(const std::filesystem::path& file_or_folder, const NodeAddresse
   return EditClusterFile(file_or_folder, [&](json& document) {
     document.erase("nodes");
     document.erase("listed_at");
+    document.erase(kSparesKey);
     AddNodes(nodes, listed_at, document);
   });
 }
@@ -394,6 +407,18 @@ Status ListCards(const std::filesystem::path& file_or_folder, const std::string&
 Status AcceptLossAfter(const std::filesystem::path& file_or_folder, Timeout patience) {
   return EditClusterFile(
       file_or_folder, [&](json& document) { document[kAcceptLossKey] = DurationText(patience); });
+}
+
+Status ListSpares(const std::filesystem::path& file_or_folder, const std::string& cluster_id,
+                  const SpareContacts& spares) {
+  const Result<ClusterFile> file = ReadClusterFile(file_or_folder);
+  if (!file || file->credentials.cluster_id != cluster_id) return {};
+  return EditClusterFile(file_or_folder, [&](json& document) {
+    document.erase(kSparesKey);
+    if (spares.nodes.empty()) return;
+    document[kSparesKey]["founding"] = spares.founding;
+    AddNodes(spares.nodes, {}, document[kSparesKey]);
+  });
 }
 
 Status ListNodesOf(const std::filesystem::path& file_or_folder, const ClusterStatus& status) {

@@ -27,6 +27,13 @@ struct ListedAt {
   LogIndex index = 0;
 };
 
+// Nodes that a founding has had beside those that are listed, in case all of those are lost. Nobody
+// waits for them to start.
+struct SpareContacts {
+  FoundingId founding = 0;
+  NodeAddresses nodes{};
+};
+
 struct ClusterFile {
   Credentials credentials;  // The key is kept in its own file, which cluster.json names.
   StripePolicy policy;
@@ -41,9 +48,11 @@ struct ClusterFile {
   std::map<std::string, std::vector<Card>> cards{};
   // Of the founders, by NodeId, for those that are started without one. Empty if none is named.
   std::vector<std::string> racks{};
+  SpareContacts spares{};
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
+  [[nodiscard]] NodeAddresses ContactsAndSpares() const;
   [[nodiscard]] std::span<const Card> CardsAt(const Address& address) const;
 };
 
@@ -91,6 +100,9 @@ inline constexpr const char* kClusterFileName = "cluster.json";
 // The same with the nodes that the cluster has. kUnavailable if it has no quorum to vouch for them.
 [[nodiscard]] Status ListNodesOf(const std::filesystem::path& file_or_folder,
                                  const ClusterStatus& status);
+// Replaces its spare contacts likewise, unless it has become another cluster's file.
+[[nodiscard]] Status ListSpares(const std::filesystem::path& file_or_folder,
+                                const std::string& cluster_id, const SpareContacts& spares);
 // Replaces the cards of one host likewise.
 [[nodiscard]] Status ListCards(const std::filesystem::path& file_or_folder, const std::string& host,
                                std::span<const Card> cards);

@@ -27,6 +27,18 @@ std::set<NodeId> AlsoSilent(const ClusterStatus& status, const std::set<std::uin
   return silent;
 }
 
+// An entry must reach more failure domains than may be lost.
+bool SurvivorsHaveEnoughDisks(const ClusterStatus& status, std::uint32_t parity) {
+  std::set<std::string> domains;
+  std::set<std::string> racks;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.up) continue;
+    domains.insert(status.domains_are_hosts ? node.host : std::to_string(node.id));
+    racks.insert(node.rack);
+  }
+  return domains.size() > std::max(parity, 1U) && (!status.survives_rack || racks.size() > 1);
+}
+
 }  // namespace
 
 // The first answer says what the caller gives up. A salvage may then find more nodes to be missing
@@ -105,8 +117,8 @@ Steps<void> Administration::GoOnWithout(Tries& tries, std::set<std::uint32_t> go
     if (Status silent = CheckAreSilent(*status, gone); !silent) co_return silent;
     Error why{Code::kUnavailable, status->awaiting};
     bool done = status->has_quorum;
-    // The status has a removed node until no reboot can undo that, which takes two disks.
-    const bool can_last = std::ranges::count(status->nodes, true, &NodeStatus::up) > 1;
+    // The status has a removed node until no reboot can undo that.
+    const bool can_last = SurvivorsHaveEnoughDisks(*status, gateway_.parity());
     for (const NodeStatus& node : status->nodes) {
       if (!status->has_quorum || !gone.contains(node.id)) continue;
       if (node.state != NodeState::kDead) {

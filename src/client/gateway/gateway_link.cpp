@@ -269,7 +269,7 @@ Address GatewayLink::Choose() {
   if (choices.empty()) choices = std::move(in_that_rack);
   wire::NodeAddresses contacts;
   if (choices.empty() || failures_ >= kFailuresBeforeRereading) {
-    contacts = cluster_.Contacts();
+    contacts = failures_ == 0 ? cluster_.Contacts() : cluster_.ContactsAndSpares();
     for (const auto& [id, contact] : contacts) {
       if (contact != address_) choices.push_back(&contact);
     }

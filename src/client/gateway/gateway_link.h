@@ -79,6 +79,7 @@ class GatewayLink final : private io::Receiver {
   // Dead or removed, by the map.
   [[nodiscard]] bool IsGone(NodeId node) const;
   [[nodiscard]] bool AnyIsGone() const;
+  [[nodiscard]] std::uint32_t parity() const { return map_.policy.parity; }
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
   [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
   // Whether it has called several nodes, of which none has ever answered or refused.

@@ -15,7 +15,7 @@ constexpr std::size_t kMostScouts = 16;
 
 void Scouts::SendOut(io::Loop& loop, const wire::ClusterFile& cluster) {
   Recall();
-  const wire::NodeAddresses contacts = cluster.Contacts();
+  const wire::NodeAddresses contacts = cluster.ContactsAndSpares();
   if (!last_called_) last_called_ = loop.Random() % contacts.size();
   while (scouts_.size() < std::min(kMostScouts, contacts.size())) {
     auto next = contacts.upper_bound(*last_called_);

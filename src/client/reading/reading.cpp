@@ -299,7 +299,7 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
   if (outcome && !is_new && core::EraOf(outcome->epoch) != core::EraOf(resume.epoch)) {
     reader.reads.GoOnAfterSalvage(outcome->read);
   } else if (outcome && (is_new || outcome->epoch != resume.epoch)) {
-    reader.reads.Inherit(outcome->read);
+    reader.reads.Inherit(outcome->read, outcome->discarded_marks);
   }
   if (outcome && !reader.heard) {
     reader.NoteTold(loop_.Now());

@@ -40,7 +40,9 @@ void KnownReads::See(std::vector<Step> marks, LogIndex at) {
   seen_at_ = at;
 }
 
-void KnownReads::Inherit(const std::vector<Step>& read) {
+void KnownReads::Inherit(const std::vector<Step>& read,
+                         std::optional<core::DiscardedMarks> discarded) {
+  inherited_discarded_ = std::move(discarded);
   constexpr std::size_t kMostSeen = 16;  // The marks come first.
   for (const Step step : read) {
     Add(step);
@@ -66,7 +68,10 @@ void KnownReads::Doubt(const std::vector<Step>& read, Step first) {
 
 void KnownReads::SeeDiscarded(const std::optional<core::DiscardedMarks>& marks,
                               core::Attempt present) {
-  if (marks && had_before_rewinds_.contains(marks->attempt)) {
+  // A salvage may bring back still earlier ones.
+  const bool is_inherited =
+      marks && inherited_discarded_ && marks->attempt <= inherited_discarded_->attempt;
+  if (marks && !is_inherited && had_before_rewinds_.contains(marks->attempt)) {
     NoteUnlessHad(had_before_rewinds_.at(marks->attempt), marks->steps);
   }
   had_before_rewinds_.erase(had_before_rewinds_.begin(), had_before_rewinds_.lower_bound(present));

@@ -20,7 +20,7 @@ class KnownReads {
   void See(std::vector<Step> marks, LogIndex at);
   // What earlier readers have read, with the marks first. The ledger's entries may be numbered
   // anew.
-  void Inherit(const std::vector<Step>& read);
+  void Inherit(const std::vector<Step>& read, std::optional<core::DiscardedMarks> discarded);
   // A salvage numbers them anew, and may bring back marks that had gone. These take those of
   // earlier readers for known, and those of steps that are in doubt. All others are compared as
   // before.
@@ -45,6 +45,7 @@ class KnownReads {
   Runs had_;
   std::map<core::Attempt, Runs> had_before_rewinds_;  // Until SeeDiscarded.
   Step inherited_end_ = 0;
+  std::optional<core::DiscardedMarks> inherited_discarded_;
   std::vector<Step> seen_;
   LogIndex seen_at_ = 0;
   std::optional<Step> lacked_;

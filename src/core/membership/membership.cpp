@@ -51,6 +51,8 @@ void Enrol(State& state, NodeInfo info) {
   // The disks that have not heard of its death still count on it.
   if (LongDead(state, node)) node.returned_at = state.index;
   if (node.removed || node.dead || node.info.disk != info.disk) node.listed_at = state.index;
+  if (node.info.disk != info.disk && node.info.control != info.control)
+    node.replaced_disk = node.info.disk;
   if (node.info.disk != info.disk) NoteNewDisk(state, node);
   node.info = std::move(info);
   node.lent_bytes = state.lent_bytes();
@@ -137,7 +139,9 @@ State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders)
 bool IsStranger(const Node& holder, Incarnation incarnation, const Address& control,
                 std::uint64_t disk) {
   const NodeInfo& listed = holder.info;
-  return !holder.dead && !holder.removed && incarnation != listed.incarnation &&
+  const bool may_return = !holder.dead || (disk != kNoDisk && disk == holder.replaced_disk &&
+                                           holder.stored_bytes > 0);
+  return may_return && !holder.removed && incarnation != listed.incarnation &&
          control != listed.control && (disk == kNoDisk || disk != listed.disk);
 }
 

@@ -30,6 +30,7 @@ struct Node {
   std::uint64_t counted_disk = 0;  // Until that is on disk: the one that the disks still count on.
   bool runs_without_disk = false;
   std::string host_alias;  // Another name of its host, under which that counts as a domain.
+  std::uint64_t replaced_disk = 0;  // The last one that a process at another address has followed.
   Unsaved<std::uint64_t> flash_bytes_due;  // Its shares of the steps that go to flash.
 
   [[nodiscard]] const std::string& host() const {

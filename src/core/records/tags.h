@@ -111,6 +111,7 @@ struct Tags<core::Node> {
     field(603, node.runs_without_disk);
     field(604, node.counted_disk);
     field(1190, node.rack);
+    field(1521, node.replaced_disk);
   }
 };
 

@@ -8,15 +8,33 @@
 namespace sluice::node {
 namespace {
 
-bool OutlastCoveredFault(const core::Overview& state, const wire::NodeAddresses& nodes) {
+bool OutlastCoveredFault(const core::Overview& state, const wire::NodeAddresses& contacts,
+                         const wire::NodeAddresses& spares) {
   std::set<NodeId> domains;
   std::set<NodeId> racks;
-  for (const core::Node& node : state.nodes) {
-    if (node.removed || node.dead || !nodes.contains(node.info.id)) continue;
-    domains.insert(node.domain);
-    racks.insert(node.rack);
+  for (const wire::NodeAddresses* listed : {&contacts, &spares}) {
+    for (const auto& [id, address] : *listed) {
+      if (id >= state.nodes.size()) continue;
+      const core::Node& node = state.nodes[id];
+      if (node.removed || node.dead || node.info.control != address) continue;
+      domains.insert(node.domain);
+      racks.insert(node.rack);
+    }
   }
   return domains.size() > core::LossesCovered(state) && (!state.by_racks || racks.size() > 1);
+}
+
+// One from each failure domain will do.
+wire::NodeAddresses ChooseSpares(const core::Overview& state, const wire::NodeAddresses& contacts) {
+  wire::NodeAddresses spares;
+  std::set<NodeId> domains;
+  for (const core::Node& node : state.nodes) {
+    if (!TakesPuts(node.state())) continue;
+    const auto listed = contacts.find(node.info.id);
+    if (listed != contacts.end() && listed->second == node.info.control) continue;
+    if (domains.insert(node.domain).second) spares.emplace(node.info.id, node.info.control);
+  }
+  return spares;
 }
 
 }  // namespace
@@ -27,25 +45,22 @@ ContactList::ContactList(const Self& self, const core::Overview& state, io::Loop
       state_(state),
       disk_loop_(disk_loop),
       write_(std::move(write)),
-      listed_(self.cluster.Contacts()) {}
+      spares_(self.cluster.spares) {}
 
 void ContactList::Review() {
-  if (!write_ || writing_ ||
-      std::exchange(reviewed_map_, state_.map_version) == state_.map_version ||
-      OutlastCoveredFault(state_, listed_)) {
+  if (!write_ || writing_ || std::exchange(reviewed_map_, state_.map_version) == state_.map_version)
     return;
-  }
-  wire::NodeAddresses all;
-  for (const core::Node& node : state_.nodes) {
-    if (!node.removed && !node.draining) all.emplace(node.info.id, node.info.control);
-  }
-  if (!OutlastCoveredFault(state_, all)) return;
-  listed_ = all;
+  const wire::NodeAddresses contacts = self_.cluster.Contacts();
+  const bool outdated = !spares_.nodes.empty() && spares_.founding != state_.founding();
+  if (!outdated && OutlastCoveredFault(state_, contacts, spares_.nodes)) return;
+  wire::SpareContacts spares{state_.founding()};
+  if (!OutlastCoveredFault(state_, contacts, {})) spares.nodes = ChooseSpares(state_, contacts);
+  if (!outdated && !OutlastCoveredFault(state_, contacts, spares.nodes)) return;
+  spares_ = spares;
   writing_ = true;
-  disk_loop_.Post([write = write_, all = std::move(all), &loop = self_.loop,
-                   at = wire::ListedAt{state_.founding(), state_.index},
+  disk_loop_.Post([write = write_, spares = std::move(spares), &loop = self_.loop,
                    done = lifetime_.Guard([this] { writing_ = false; })]() mutable {
-    write(all, at);
+    write(spares);
     loop.Post(std::move(done));
   });
 }

@@ -1,5 +1,5 @@
 // Clients find the cluster through the nodes that its file lists, and those could found another. So
-// a fault that the cluster covers must not take them all.
+// a fault that the cluster covers must not take them all, and if it could, the nodes add spares.
 #pragma once
 
 #include <functional>
@@ -11,8 +11,8 @@ namespace sluice::node {
 
 class ContactList {
  public:
-  // Called on `disk_loop`, to rewrite the list in this node's cluster file. It may be empty.
-  using Write = std::function<void(const wire::NodeAddresses&, const wire::ListedAt&)>;
+  // Called on `disk_loop`, to rewrite the spare contacts in this node's cluster file. It may be empty.
+  using Write = std::function<void(const wire::SpareContacts&)>;
 
   ContactList(const Self& self, const core::Overview& state, io::Loop& disk_loop, Write write);
 
@@ -25,7 +25,7 @@ class ContactList {
   const core::Overview& state_;
   io::Loop& disk_loop_;
   Write write_;
-  wire::NodeAddresses listed_;
+  wire::SpareContacts spares_;  // As in the file, for all that this node knows.
   std::uint64_t reviewed_map_ = 0;
   bool writing_ = false;
   io::Lifetime lifetime_;

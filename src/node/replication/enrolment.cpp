@@ -42,6 +42,7 @@ Enrolment::Enrolment(const Self& self, const core::Overview& state, Peers& peers
       unattested_(core::LandmarkOf(state)) {
   for (const auto& [node, address] : self.cluster.Contacts()) contacts_.push_back(node);
   for (const auto& [node, address] : self.cluster.nodes) peers.Learn(node, address);
+  for (const auto& [node, address] : self.cluster.spares.nodes) peers.Overhear(node, address);
 }
 
 void Enrolment::Receive(NodeId from, wire::Seek seek) {
@@ -179,12 +180,16 @@ std::set<FoundingId> Enrolment::Recalled() const {
   for (const Seeker& seeker : std::views::values(seekers_)) {
     foundings.insert(seeker.seek.recalls.begin(), seeker.seek.recalls.end());
   }
-  // One node's word is not enough, since the others may have gone on.
-  std::erase_if(foundings, [this](FoundingId founding) {
-    return std::ranges::all_of(
-        contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended.founding == founding; });
-  });
+  const wire::SpareContacts& spares = self_.cluster.spares;
+  if (!spares.nodes.empty() && !past_.is_new_job) foundings.insert(spares.founding);
+  std::erase_if(foundings, std::bind_front(&Enrolment::HasEnded, this));
   return foundings;
+}
+
+// One node's word is not enough, since the others may have gone on.
+bool Enrolment::HasEnded(FoundingId founding) const {
+  return std::ranges::all_of(
+      contacts_, [&](NodeId node) { return seekers_.at(node).seek.ended.founding == founding; });
 }
 
 std::set<NodeId> Enrolment::SilentJoiners() const {
@@ -229,6 +234,10 @@ void Enrolment::Seek() {
   const bool starting = seek.blank && self_.id() < self_.cluster.founders.size();
   const std::size_t choices =
       starting ? std::min(contacts_.size(), kNeighboursAsked) : contacts_.size();
+  if (const wire::NodeAddresses& spares = self_.cluster.spares.nodes; !spares.empty()) {
+    const auto turn = static_cast<std::ptrdiff_t>(next_to_ask_ % spares.size());
+    peers_.Send(std::next(spares.begin(), turn)->first, seek);
+  }
   peers_.Send(contacts_[(self_.id() + 1 + next_to_ask_++ % choices) % contacts_.size()], seek);
 }
 

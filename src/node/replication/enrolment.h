@@ -44,6 +44,7 @@ class Enrolment {
   [[nodiscard]] bool FoundedBefore() const;
   [[nodiscard]] std::set<NodeId> Absent() const;
   [[nodiscard]] std::set<FoundingId> Recalled() const;
+  [[nodiscard]] bool HasEnded(FoundingId founding) const;
   [[nodiscard]] std::set<NodeId> SilentJoiners() const;
   [[nodiscard]] bool CannotTell() const;  // Whether the cluster is new.
   [[nodiscard]] std::string WhyTooFewRacks() const;

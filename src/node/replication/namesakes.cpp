@@ -16,20 +16,38 @@ constexpr Duration kStrangerIsRemembered = 60s;
 
 }  // namespace
 
-bool Namesakes::Hear(NodeId node, Incarnation incarnation, Instant now) {
-  const auto found = strangers_.find(node);
-  if (found == strangers_.end() || state_.FindNode({node, incarnation}) == nullptr) return false;
-  for (Stranger& stranger : std::views::values(found->second)) {
-    if (stranger.holder != incarnation) continue;
+bool Namesakes::Hear(const wire::Introduce& caller, Instant now) {
+  if (!strangers_.contains(caller.from) || caller.from >= state_.nodes.size() ||
+      strangers_.at(caller.from).contains(caller.incarnation) ||
+      core::IsStranger(state_.nodes[caller.from], caller.incarnation, caller.address, caller.disk)) {
+    return false;
+  }
+  NoteHolderHeard(caller.from, now);
+  return true;
+}
+
+void Namesakes::HearAnswer(NodeId node, Incarnation incarnation, const Address& dialled,
+                           Instant now) {
+  if (strangers_.contains(node) && node < state_.nodes.size() && !strangers_.at(node).contains(incarnation) &&
+      dialled == state_.nodes[node].info.control) {
+    NoteHolderHeard(node, now);
+  }
+}
+
+void Namesakes::NoteHolderHeard(NodeId node, Instant now) {
+  for (Stranger& stranger : std::views::values(strangers_.at(node))) {
     stranger.holder_heard = {stranger.holder_heard ? stranger.holder_heard->first : now, now};
   }
-  return true;
 }
 
 Namesakes::Verdict Namesakes::Judge(const wire::Introduce& caller, Instant now) {
   if (caller.from >= state_.nodes.size()) return Verdict::kHeed;
   const core::Node& holder = state_.nodes[caller.from];
   if (!core::IsStranger(holder, caller.incarnation, caller.address, caller.disk)) {
+    // Once it has joined, it is the holder.
+    if (holder.info.incarnation == caller.incarnation && strangers_.contains(caller.from)) {
+      strangers_.at(caller.from).erase(caller.incarnation);
+    }
     return Verdict::kHeed;
   }
   const Stranger unmet{caller.address, holder.info.incarnation, now, now};
@@ -44,7 +62,7 @@ Namesakes::Verdict Namesakes::Judge(const wire::Introduce& caller, Instant now) 
 
 bool Namesakes::IsOfStranger(NodeId node, const Address& address) const {
   const auto found = strangers_.find(node);
-  return found != strangers_.end() && address != state_.nodes[node].info.control &&
+  return found != strangers_.end() && node < state_.nodes.size() && address != state_.nodes[node].info.control &&
          std::ranges::count(std::views::values(found->second), address, &Stranger::address) > 0;
 }
 

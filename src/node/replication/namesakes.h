@@ -23,8 +23,10 @@ class Namesakes {
 
   explicit Namesakes(const core::Overview& state) : state_(state) {}
 
-  // For each sign of life. Returns whether that process is the holder of an id that others claim.
-  bool Hear(NodeId node, Incarnation incarnation, Instant now);
+  // These two are for each sign of life. A restart of the holder counts as the holder. The first
+  // returns whether the caller is the holder of an id that others claim.
+  bool Hear(const wire::Introduce& caller, Instant now);
+  void HearAnswer(NodeId node, Incarnation incarnation, const Address& dialled, Instant now);
   // For each of the caller's messages.
   [[nodiscard]] Verdict Judge(const wire::Introduce& caller, Instant now);
   [[nodiscard]] bool IsOfStranger(NodeId node, const Address& address) const;
@@ -38,6 +40,8 @@ class Namesakes {
     Instant last_heard;
     std::optional<std::pair<Instant, Instant>> holder_heard{};  // First and last, since then.
   };
+
+  void NoteHolderHeard(NodeId node, Instant now);
 
   const core::Overview& state_;
   std::map<NodeId, std::map<Incarnation, Stranger>> strangers_;

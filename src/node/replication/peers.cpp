@@ -147,7 +147,7 @@ class Peers::Link {
     if (answer.taken && answer.taken->as_of >= peers_.state_.index) {
       peers_.id_taken_by_ = answer.taken->holder;
     }
-    peers_.namesakes_.Hear(answer.from, answer.incarnation, peers_.self_.loop.Now());
+    peers_.namesakes_.HearAnswer(answer.from, answer.incarnation, dialled, peers_.self_.loop.Now());
   }
 
   // A rival that has closed stays, so that no other is made in this silence.
@@ -282,7 +282,7 @@ bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
 bool Peers::Vet(const wire::Introduce& caller) {
   if (!Vet(caller.from, caller.origin)) return false;
   const Instant now = self_.loop.Now();
-  if (namesakes_.Hear(caller.from, caller.incarnation, now)) ForgetStrangersAt(caller.from);
+  if (namesakes_.Hear(caller, now)) ForgetStrangersAt(caller.from);
   if (namesakes_.Judge(caller, now) == Namesakes::Verdict::kHeed) return true;
   ForgetStrangersAt(caller.from);
   if (caller.from != self_.id()) Use(caller.from);
