@@ -24,5 +24,8 @@ Both tests failed on 0.6.0 and pass now. No other design was built. These were d
 
 The index in the verdict matters. A peer that has yet to apply the replacement's `Join` takes the replacement for the stranger, and the woken old node for the holder.
 
+A tester then showed two gaps, which 0.6.0 had too. [After a reboot](bugs/returning_hosts_hide_their_replacements.md) the holder has another incarnation, so it is now known by its address or disk.
+And [a holder that is only cut off](bugs/returning_hosts_oust_cut_off_replacements.md) is declared dead, so the disk that it replaced stays a stranger while steps need it.
+
 **What it does not cover.** A copy of a node's folder that is started on another host has the same disk, and passes for a restart. Only the question at its start guards that.
 Without a quorum, a stranger whose holder is silent for 2.5 s is heeded, as an empty replacement must be.

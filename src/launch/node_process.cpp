@@ -616,7 +616,8 @@ class NodeProcess {
 
   void ListSpares(const wire::SpareContacts& spares) const {
     const fs::path file = options_.Meets() ? options_.shared_dir : options_.cluster_file;
-    if (const Status listed = wire::ListSpares(file, cluster_.credentials.cluster_id, spares); !listed) {
+    if (const Status listed = wire::ListSpares(file, cluster_.credentials.cluster_id, spares);
+        !listed) {
       spdlog::error(
           "one fault could take every node that the cluster file lists, and it cannot add the "
           "others, so add some by hand: {}",

@@ -139,8 +139,8 @@ State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders)
 bool IsStranger(const Node& holder, Incarnation incarnation, const Address& control,
                 std::uint64_t disk) {
   const NodeInfo& listed = holder.info;
-  const bool may_return = !holder.dead || (disk != kNoDisk && disk == holder.replaced_disk &&
-                                           holder.stored_bytes > 0);
+  const bool may_return =
+      !holder.dead || (disk != kNoDisk && disk == holder.replaced_disk && holder.stored_bytes > 0);
   return may_return && !holder.removed && incarnation != listed.incarnation &&
          control != listed.control && (disk == kNoDisk || disk != listed.disk);
 }

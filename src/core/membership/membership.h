@@ -9,8 +9,8 @@ namespace sluice::core {
 [[nodiscard]] State Genesis(const StripePolicy& policy, const std::vector<NodeInfo>& founders);
 
 // Whether a process that claims the holder's id may be running beside it, and so must wait for its
-// death. A restart is known by its address or its disk, which only one process can have. A host that
-// the holder has replaced also waits for as long as any step needs the holder.
+// death. A restart is known by its address or its disk, which only one process can have. A host
+// that the holder has replaced also waits for as long as any step needs the holder.
 [[nodiscard]] bool IsStranger(const Node& holder, Incarnation incarnation, const Address& control,
                               std::uint64_t disk);
 

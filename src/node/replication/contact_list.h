@@ -11,7 +11,8 @@ namespace sluice::node {
 
 class ContactList {
  public:
-  // Called on `disk_loop`, to rewrite the spare contacts in this node's cluster file. It may be empty.
+  // Called on `disk_loop`, to rewrite the spare contacts in this node's cluster file. It may be
+  // empty.
   using Write = std::function<void(const wire::SpareContacts&)>;
 
   ContactList(const Self& self, const core::Overview& state, io::Loop& disk_loop, Write write);

@@ -19,7 +19,8 @@ constexpr Duration kStrangerIsRemembered = 60s;
 bool Namesakes::Hear(const wire::Introduce& caller, Instant now) {
   if (!strangers_.contains(caller.from) || caller.from >= state_.nodes.size() ||
       strangers_.at(caller.from).contains(caller.incarnation) ||
-      core::IsStranger(state_.nodes[caller.from], caller.incarnation, caller.address, caller.disk)) {
+      core::IsStranger(state_.nodes[caller.from], caller.incarnation, caller.address,
+                       caller.disk)) {
     return false;
   }
   NoteHolderHeard(caller.from, now);
@@ -28,8 +29,8 @@ bool Namesakes::Hear(const wire::Introduce& caller, Instant now) {
 
 void Namesakes::HearAnswer(NodeId node, Incarnation incarnation, const Address& dialled,
                            Instant now) {
-  if (strangers_.contains(node) && node < state_.nodes.size() && !strangers_.at(node).contains(incarnation) &&
-      dialled == state_.nodes[node].info.control) {
+  if (strangers_.contains(node) && node < state_.nodes.size() &&
+      !strangers_.at(node).contains(incarnation) && dialled == state_.nodes[node].info.control) {
     NoteHolderHeard(node, now);
   }
 }
@@ -62,7 +63,8 @@ Namesakes::Verdict Namesakes::Judge(const wire::Introduce& caller, Instant now) 
 
 bool Namesakes::IsOfStranger(NodeId node, const Address& address) const {
   const auto found = strangers_.find(node);
-  return found != strangers_.end() && node < state_.nodes.size() && address != state_.nodes[node].info.control &&
+  return found != strangers_.end() && node < state_.nodes.size() &&
+         address != state_.nodes[node].info.control &&
          std::ranges::count(std::views::values(found->second), address, &Stranger::address) > 0;
 }
 

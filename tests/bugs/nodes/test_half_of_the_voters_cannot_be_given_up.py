@@ -1,19 +1,8 @@
-"""`recover --accept-loss --gone` goes on without two hosts of four, as release 0.6.0 did.
+"""`recover --gone` goes on without two of four voters."""
 
-Got: it says "the ledger's voters are choosing a leader" until its time is up, however often it is
-run, and the cluster never has a quorum again. The control gives up three hosts of the four.
-
-Cause: four hosts have four voters. With two of them gone, `Refounding::Quorate` finds
-2 + 0 + 1 <= 3, so the group is refounded in place of a salvage. But the new group keeps the seats
-of the gone, and two of four can elect nobody.
-
-Rule: refound without gone voters only if those that answer are a majority. Otherwise salvage.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("half_of_the_voters_cannot_be_given_up")
 def test_half_of_the_voters_cannot_be_given_up(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(4)
     cluster.start_all()

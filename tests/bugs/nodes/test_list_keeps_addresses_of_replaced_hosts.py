@@ -1,22 +1,12 @@
-"""A grown cluster that says it covers a host is found without its first, also after replacements.
+"""New clients find a grown cluster without its first host, also after the others were replaced."""
 
-The two later hosts are replaced in turn, under their ids. Got: "protected", but after the first
-host's loss no new client finds the cluster, which runs. The control replaces none.
-
-Cause: `OutlastCoveredFault` (src/node/replication/contact_list.cpp) counts a listed id, though the
-file has it at an address that it has left. Nothing else rewrites a file from `sluice init` then.
-
-Rule: a node counts as listed only at its present address.
-"""
-
-from lab import Lab, expect, noise, open_bug
+from lab import Lab, expect, noise
 
 FIRST_HOST = (0, 1, 2)
 LATER = (3, 4)
 DATA = noise(1 << 20)
 
 
-@open_bug("list_keeps_addresses_of_replaced_hosts")
 def test_list_keeps_addresses_of_replaced_hosts(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(len(FIRST_HOST))
     for node in FIRST_HOST:

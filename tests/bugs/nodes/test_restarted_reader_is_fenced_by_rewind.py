@@ -1,20 +1,9 @@
-"""An analysis that is restarted after a rewind is told of that, and goes on, as in release 0.6.0.
-
-Its one reader had read steps 0 to 9. The model rewinds to step 3, and both start again. Got: the
-new reader gets `rewound`, and then `fenced`: "another reader has read and released step 6". The
-control rewinds to step 7, which leaves the consumer a mark.
-
-Cause: a new reader inherits the consumer's marks, but not those that the rewind has set aside.
-`KnownReads::SeeDiscarded` then compares these with the nothing that it had in that attempt.
-
-Rule: what was read before a reader began never fences it.
-"""
+"""A reader that restarts after a rewind is not fenced for what its predecessor had read."""
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("restarted_reader_is_fenced_by_rewind")
 def test_restarted_reader_is_fenced_by_rewind(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     model = cluster.connect()

@@ -1,23 +1,12 @@
-"""After a power cut, hosts that were replaced do not keep the cluster from their replacements.
+"""After a power cut, hosts that were replaced do not keep the cluster from their replacements."""
 
-Every host boots, the two old ones first. Got: though the replacements run with their own folders,
-the cluster says for ever that those folders are missing, and advises `recover --accept-loss`, which
-"gives up every step". No node exits, or names the old ones. The control leaves the old hosts off.
-
-Cause: `Namesakes::Hear` knows the holder only by its incarnation, which the reboot has ended. So
-both processes are heeded, and the link that was dialled to the stranger is never hung up.
-
-Rule: a process with the holder's address or disk counts as the holder against a stranger.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 FOUNDERS = range(5)
 OLD = (5, 6)
 NEW = (15, 16)
 
 
-@open_bug("returning_hosts_hide_their_replacements")
 def test_returning_hosts_hide_their_replacements(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(len(FOUNDERS), "--flash", "200MiB")
     cluster.start_all()

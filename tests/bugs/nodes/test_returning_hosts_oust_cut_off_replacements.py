@@ -1,23 +1,12 @@
-"""A step is called lost only once that is certain, and is readable when a partition has healed.
+"""A replaced host does not take its id back while steps need a replacement that is only cut off."""
 
-Two hosts were replaced. A switch cuts off their replacements for some seconds, and the old hosts
-boot meanwhile. Got: gets give `data_lost` and the status says `lost`, while the replacements run
-with all their data; when the network heals, those exit with 1. The control leaves the old hosts off.
-
-Cause: `IsStranger` is false once the holder is declared dead, so `Join` takes a process whose disk
-the ledger has already seen replaced, and counts the holder's memory as gone.
-
-Rule: a disk that was replaced does not take its id back while a step needs the present holder.
-"""
-
-from lab import MIB, Lab, Network, eventually, expect, noise, open_bug
+from lab import MIB, Lab, Network, eventually, expect, noise
 
 OLD = (5, 6)
 NEW = (15, 16)
 DATA = noise(4 * MIB)
 
 
-@open_bug("returning_hosts_oust_cut_off_replacements")
 def test_returning_hosts_oust_cut_off_replacements(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(5, network=network)

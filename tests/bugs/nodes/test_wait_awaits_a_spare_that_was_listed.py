@@ -1,19 +1,8 @@
-"""`sluice wait` returns when puts work and every founder runs, as in release 0.6.0.
+"""`sluice wait` does not await a node that is in the cluster file only as a spare contact."""
 
-Two founders of a grown cluster were down for a while, in turn, and are back. Later a node that had
-joined stops. Got: the cluster is protected and takes puts, but `wait` is "still waiting for node 6"
-until its time is up. In the control, only one founder was down.
-
-Cause: with two founders dead, `ContactList` lists every node, and `wait` (apps/node_commands.cpp)
-awaits all of `Contacts()`. A cluster that has grown from one host is the same, with no fault.
-
-Rule: a node that is listed only so that the cluster can be found is not awaited.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("wait_awaits_a_spare_that_was_listed")
 def test_wait_awaits_a_spare_that_was_listed(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
