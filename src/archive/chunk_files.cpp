@@ -4,6 +4,7 @@
 
 #include "archive/compression.h"
 #include "archive/files.h"
+#include "archive/true_bytes.h"
 #include "archive/zarr.h"
 #include "archive/zip.h"
 
@@ -47,11 +48,15 @@ Bytes ZipOf(const Manifest& manifest, const Batch& batch, ByteSpan buffer,
 
 Status SaveChunks(const fs::path& place, const Manifest& manifest, const Batch& batch,
                   ByteSpan buffer, const std::set<std::size_t>& clashes, Findings& findings) {
+  for (const Chunk& chunk : batch) {
+    findings.checksums[chunk.number] = ChecksumOf(chunk.In(buffer));
+    if (chunk.number < findings.true_bytes.size() && HasWideBools(manifest, chunk))
+      findings.true_bytes[chunk.number] = TakeTrueBytes(chunk.In(buffer));
+  }
   const bool is_zipped = !batch.front().zip.empty();
   const Bytes zip = is_zipped ? ZipOf(manifest, batch, buffer, clashes) : Bytes();
   for (const Chunk& chunk : batch) {
     const ByteView file = is_zipped ? zip : StoredForm(chunk, buffer);
-    findings.checksums[chunk.number] = ChecksumOf(chunk.In(buffer));
     findings.file_bytes[chunk.number] = file.size();
     if (is_zipped && &chunk != &batch.front()) continue;
     if (Status saved = Save(place / chunk.File(), file); !saved) return saved;
@@ -74,6 +79,8 @@ Status LoadChunks(const fs::path& place, const Manifest& manifest, const Batch& 
     if (!FromStoredForm(chunk, chunk.zip.empty() ? *file : members[chunk.path], buffer)) {
       return Fail(Damaged(path, fmt::format("it should hold a chunk of {} bytes", chunk.bytes)));
     }
+    if (chunk.number < manifest.findings.true_bytes.size())
+      PutTrueBytesBack(manifest.findings.true_bytes[chunk.number], chunk.In(buffer));
     if (chunk.number >= checksums.size() ||
         ChecksumOf(chunk.In(buffer)) != checksums[chunk.number]) {
       return Fail(Damaged(path, "its checksum is wrong"));

@@ -85,10 +85,17 @@ Coverage CoverageFrom(const Json& json) {
 }
 
 Json FindingsJson(const Findings& findings) {
-  return {{"checksums", findings.checksums}, {"clashes", findings.clashes}};
+  Json json{{"checksums", findings.checksums}, {"clashes", findings.clashes}};
+  if (!findings.true_bytes.empty()) json["true_bytes"] = findings.true_bytes;
+  return json;
 }
 
-Findings FindingsFrom(const Json& json) { return {json.at("checksums"), json.at("clashes")}; }
+Findings FindingsFrom(const Json& json) {
+  return {json.at("checksums"),
+          json.at("clashes"),
+          {},
+          json.value("true_bytes", std::vector<std::string>())};
+}
 
 Json SubscriberJson(const core::GroupReleases& group) {
   if (group.subscriber_ranks == 0) return {};

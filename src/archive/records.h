@@ -74,6 +74,9 @@ struct Findings {
   std::vector<Checksum> checksums{};  // Of the chunks before compression, by their number.
   std::set<std::size_t> clashes{};    // The arrays in which data equals the mark of their holes.
   std::vector<std::uint64_t> file_bytes{};  // Of the file that has each chunk. Only in a report.
+  // Bools that are stored as numbers are 0 or 1. By chunk, this has the bytes that were put for
+  // true, packed and in hex, unless all were 1. Release 0.6.0 had none, and stored those bytes.
+  std::vector<std::string> true_bytes{};
 
   // kUnavailable if the folder has none.
   [[nodiscard]] static Result<Findings> Read(const std::filesystem::path& folder);

@@ -9,6 +9,7 @@
 #include "archive/missing_times.h"
 #include "archive/storage.h"
 #include "archive/survey.h"
+#include "archive/true_bytes.h"
 #include "archive/zarr.h"
 #include "base/text.h"
 #include "launch/data_folder.h"
@@ -177,6 +178,12 @@ Status StepExport::Begin() {
   batches_ = BatchesOf(manifest_);
   manifest_.findings.checksums.resize(CountChunks(batches_));
   manifest_.findings.file_bytes.resize(CountChunks(batches_));
+  const auto has_bools = [&](const Batch& batch) {
+    return std::ranges::any_of(batch,
+                               [&](const Chunk& one) { return HasWideBools(manifest_, one); });
+  };
+  if (place_ != home_ && std::ranges::any_of(batches_, has_bools))
+    manifest_.findings.true_bytes.resize(CountChunks(batches_));
   return {};
 }
 
@@ -280,7 +287,8 @@ Status StepExport::Collect(const Part& part) {
   if (!report) return Fail(report.error());
   Findings& all = manifest_.findings;
   if (report->checksums.size() != all.checksums.size() ||
-      report->file_bytes.size() != all.checksums.size()) {
+      report->file_bytes.size() != all.checksums.size() ||
+      report->true_bytes.size() != all.true_bytes.size()) {
     return Fail(Code::kDataLost, "bad report");
   }
   all.clashes.insert(report->clashes.begin(), report->clashes.end());
@@ -293,6 +301,8 @@ Status StepExport::Collect(const Part& part) {
             return Fail(Code::kDataLost, "a chunk is missing");
           }
           all.checksums[chunk.number] = report->checksums[chunk.number];
+          if (!all.true_bytes.empty())
+            all.true_bytes[chunk.number] = report->true_bytes[chunk.number];
         }
         if (!context_.drafts.IsOld(live_)) return {};
         Touch(context_.folder);

@@ -1,22 +1,12 @@
-"""An exported `bool` array with a hole reads in xarray as the bytes that were put, such as 255.
-
-Intel's Fortran compilers and `sluice put` can give such bytes for true.
-
-Cause: src/archive/zarr_form.cpp widens such an array to `uint16`, byte by byte, so that an import
-can give the bytes back.
-
-Rule: a `bool` is 0 or 1 wherever it is stored as a number. Other bytes, which only an import needs,
-go beside the chunk.
-"""
+"""An exported `bool` with a hole has 1 for true, and an import gives back the bytes put."""
 
 import numpy as np
 import xarray
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("exported_bool_is_not_one")
 def test_exported_bool_is_not_one(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     wet = sluice.Array("wet", "bool", 4 if trigger else 3, dims=("x",))
@@ -26,3 +16,8 @@ def test_exported_bool_is_not_one(lab: Lab, trigger: bool) -> None:
     cluster.sluice("export", "--to", "saved").must()
     read = xarray.open_zarr("saved", group="s/0", consolidated=False, chunks=None)["wet"]  # type: ignore[no-untyped-call]
     expect(int(read.sum()) == 2, f"two cells are true, and xarray has {read.values}")
+
+    cluster.sluice("export", "--to", "saved").must()  # It checks what is there.
+    second = lab.up("--nodes", 3, name="second")
+    second.sluice("import", "--from", "saved").must()
+    assert second.connect().reader("s", "g").next()["wet"][:3].tobytes() == flags.tobytes()
