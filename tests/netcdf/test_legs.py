@@ -176,6 +176,17 @@ def test_notes_that_are_older_than_their_stub() -> None:
     assert "older than its stub" in launch(["ncdump", "his.nc"], exits=1)
 
 
+def test_one_rewind_is_enough_for_known_and_unknown_steps(client: sluice.Client) -> None:
+    launch(model("leg([1, 2])"))
+    (notes,) = Path(".sluice-netcdf").glob("*.0")
+    old = notes.read_bytes()
+    launch(model("leg([3])"))
+    notes.write_bytes(old)
+    rewind_as_advised(launch(model("leg([2, 4])"), exits=1))
+    launch(model("leg([2, 4])"))
+    assert series(client) == [1, 2, 4]
+
+
 def test_an_old_stub_whose_records_were_replaced(client: sluice.Client) -> None:
     def overwrite(times: list[int]) -> None:
         writes = f"[write(f, n, time) for n, time in enumerate({times}, 1)]"

@@ -64,6 +64,10 @@ Error RefusalOfLeg(const std::string& stream, const std::string& why, Step rewin
 
 Result<Step> ChooseStep(const Start& start, const Course& course) {
   if (course.complete_end > course.end) {
+    // The known steps may need a rewind to an earlier one.
+    Course known = course;
+    known.complete_end = 0;
+    if (Result<Step> step = ChooseStep(start, known); !step) return step;
     return Fail(
         RefusalOfLeg(course.stream, "it has steps whose times are not known here", course.end));
   }
