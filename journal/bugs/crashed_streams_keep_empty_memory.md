@@ -6,7 +6,7 @@
 
 **Cause.** A crashed stream kept its floor, and one with steps never lapses.
 
-**Fix.** Once all its steps are on flash, an estimated window yields to other streams' windows. Backlogs still leave it.
+**Fix.** Once all its steps are on flash, an estimated window yields to other streams' windows. Backlogs still leave it. Since [crashed_stream_loses_its_room](crashed_stream_loses_its_room.md), it yields only after 30 s.
 
 **Test.** tests/bugs/room/test_crashed_streams_keep_empty_memory.py.
 

@@ -63,7 +63,10 @@ With `max_lag=N`, at most N complete steps wait for the group. The group skips t
 also when a put needs the room. Complete or overdue steps that only such groups hold do not count towards a
 `queue_limit`.
 
-- All ranks see the same steps. A step that any rank has opened or released is never skipped, even if that rank dies.
+- All ranks see the same steps. A step that the group has begun is skipped only for its room, after all unopened ones,
+  and only if it is deserted. That means that no rank has it pinned, no script has fetched it, and either all ranks
+  have released or unpinned it, or none has. A later get of it fails with `already_freed`.
+- A deserted step does not count towards N.
 - The lag is that of the slowest rank. If one rank stops, the others read up to N + 1 more steps, or fewer if room is
   short. Then the whole group skips until that rank is back.
 - The stream's [window](../../docs/admission.md) of memory grows by one step for each such group, so the step that it has open
@@ -150,7 +153,7 @@ turn, so one that stood by would block the rest.
 | [Export and import](../../docs/export.md) | The group stays one of workers, and each step keeps the deliveries that it had at the export |
 
 Each open step is in memory. To keep N workers busy, the stream needs room for N + 1 steps, and a `queue_limit` above N.
-With `max_lag`, a step that a worker has had is never skipped, so the model waits if such steps fill its room.
+With `max_lag`, a step that was dropped or set aside does not count as lag, and is skipped only when a put needs its room.
 
 An error that lasts, such as `producer_lost`, comes again at each of that reader's turns, so leave the reader out of the
 next call. The call does not go past an unfinished step to that stream's later steps. It has a timeout of its own, and

@@ -16,8 +16,12 @@ stream's first step is admitted. Without a declaration, the window follows what 
   asking for room.
 
 A window ends when its stream is closed. An estimated window shrinks to one step when its producers are lost and have left
-steps behind. Once those are all on flash, it is no longer a floor. A stream with no step and no writer keeps its window for 30 s, or for its fill timeout if that is longer, and
-for as long as a reader waits for it.
+steps behind. That stays a floor for 30 s, or for its fill timeout if that is longer, and afterwards while one of those
+steps is in memory. A stream with no step and no writer keeps its window for the same time, and for as long as a reader
+waits for it.
+
+With over 256 streams, memory is [dealt out at a pace](../work-at-the-limits.md#deals). A step that its stream has no
+grant for may then wait for the next deal: 50 ms, or 0.1 ms for each stream if that is longer.
 
 Backlogs leave room for other streams' largest steps only if those fit beside all floors and the reserve. If not, they
 leave at most half of memory for them, as they do for streams of unknown size. A stream's first four unreleased steps

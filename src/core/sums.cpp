@@ -74,6 +74,11 @@ class Recount {
       promised_metadata += staged.metadata.promised;
       index_bytes += staged.metadata.index;
       if (staged.metadata.short_of) short_of_metadata.insert(generation);
+      const OwedSteps& owed = state_.streams.at(staged.stream).steps.owed.value;
+      for (std::size_t group = 0; group < staged.holders.groups.size(); ++group) {
+        const bool is_listed = owed.FirstFrom(staged.GroupName(group), staged.step) == staged.step;
+        Expect(is_listed || staged.holders.groups[group].released.full(), "owed");
+      }
     }
     Compare("promised_bytes", state_.promised_bytes, promised_bytes);
     Compare("promised_metadata", state_.promised_metadata, promised_metadata);

@@ -10,6 +10,12 @@ namespace sluice::node {
 // How often a lasting trouble is logged.
 inline constexpr Duration kWarningPeriod = 60s;
 
+// Between the leader's passes over so many steps and streams, which then take only a small part of
+// its time.
+[[nodiscard]] constexpr Duration PassPeriodFor(std::size_t records) {
+  return 50us * static_cast<Duration::rep>(records);
+}
+
 // Says yes at most once a period.
 class Pace {
  public:

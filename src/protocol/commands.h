@@ -79,7 +79,7 @@ using Command =
     std::variant<Barrier, StreamCommand, StepCommand, Join, Recovered, DeclareDead, Drain, Remove,
                  ReportRepair, HashState, StateHash, OnDisk, ForgetStreams, BeginReign, Attest,
                  CombinedCommits, MeetFounding, AwaitStream, EndAwait, SetQuota, EndDispute,
-                 AddEarlierEntry, GiveUpWithheld, ImportDormant>;
+                 AddEarlierEntry, GiveUpWithheld, ImportDormant, DealRoom>;
 
 // One node's commands, combined. A log entry is a list of encoded batches: see core::EntryOf.
 struct Batch {

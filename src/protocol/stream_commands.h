@@ -62,9 +62,13 @@ struct EndHold {
 };
 
 // From the leader: the stream has had no step and no writer for long, so no room is kept for it.
+// Or it has steps, and its producers have been lost for as long.
 struct LapseClaim {
   LogIndex finished_at = 0;
 };
+
+// From the leader: steps may wait for a deal of memory that no other entry has made.
+struct DealRoom {};
 
 // From a gateway: a reader waits for a stream that has no step and no writer.
 struct AwaitStream {

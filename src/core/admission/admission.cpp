@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "core/admission/deal_pace.h"
 #include "core/admission/shortfall.h"
 #include "core/budget/backlog_loan.h"
 #include "core/budget/line.h"
@@ -58,21 +59,48 @@ bool FitsBesideFloors(const Grants& grants, const StagedStep& staged, const Pric
          need <= grants.BesideFloors(staged, free, margins);
 }
 
+// Whether the last deal has set so much aside for its stream, and it is still free.
+bool HasGrantFor(const State& state, const StagedStep& staged, std::int64_t need) {
+  const Stream& stream = state.streams.at(staged.stream);
+  const bool due = IsDue(state, staged);
+  const auto cap = MemoryCapOf(state, staged.stream);
+  if (!due && (cap || HasGapBefore(stream, staged.step))) return false;
+  const Window window = Windows(state).Of(stream, cap ? cap->second : kNoCap);
+  std::int64_t whole = 0;
+  for (const Window::Part& part : window.parts) whole += part.bytes;
+  const auto granted =
+      static_cast<std::int64_t>(std::min(stream.room.granted_bytes, stream.room.allowed_bytes));
+  return window.filled + need <= std::min(granted, whole) &&
+         need <= FreeRoom(state).all - (due ? 0 : BytesToBringOver(state));
+}
+
 // Offers room to the waiting steps, for one entry. What it learns from a search of the whole
 // ledger holds for the rest of them, so thousands may wait at little cost.
 class Admission {
  public:
-  explicit Admission(State& state)
-      : state_(state), vital_(state, Need::kVital), offered_(state, Need::kBacklog) {}
+  // `deals` counts those of the whole entry.
+  Admission(State& state, std::size_t& deals)
+      : state_(state),
+        deals_(deals),
+        vital_(state, Need::kVital),
+        offered_(state, Need::kBacklog) {}
 
   void Run() {
     RelieveShortages(state_);
     while (RepairIsCramped(state_) && vital_.EvictOne()) {
     }
-    for (bool changed = true; changed;) {
+    for (bool changed = true; changed && HasDealsLeftOrOwesOne();) {
       changed = ShareOutShortfall(state_, vital_);
       changed = OfferToAll() || changed;
       while (PutsAreCramped(state_) && vital_.EvictOne()) changed = true;
+    }
+  }
+
+  // Only to the streams that the entry has changed.
+  void RunWithoutDeal() {
+    for (const std::string& name : std::set(state_.changes->streams)) {
+      while (OfferWithoutDeal(name)) {
+      }
     }
   }
 
@@ -83,9 +111,35 @@ class Admission {
     std::int64_t freed = 0;
   };
 
+  [[nodiscard]] bool HasDealsLeft() const { return deals_ < MostDeals(state_); }
+
+  // After a change. If the entry can do no more, another must.
+  bool HasDealsLeftOrOwesOne() {
+    state_.deals.is_owed = state_.deals.is_owed || !HasDealsLeft();
+    return HasDealsLeft();
+  }
+
+  bool OfferWithoutDeal(const std::string& name) {
+    const Stream* const stream = state_.FindStream(name);
+    if (stream == nullptr || !stream->room.in_line.value ||
+        stream->disk.out_of_order_at > state_.on_disk) {
+      return false;
+    }
+    StagedStep& staged = state_.steps.at(*stream->room.in_line.value);
+    if (staged.suspended() || staged.fill.expired) return false;
+    const Price price = Prices(state_).Of(staged);
+    const auto fits = [&] {
+      return HasWidth(price, price.wanted, FreeRoom(state_)) && !LoanIsUncovered() &&
+             (TakeFromPlenty(staged, price.wanted) || HasGrantFor(state_, staged, price.wanted));
+    };
+    return TryAdmit(staged, price.wanted, fits);
+  }
+
   // Whether any was admitted.
   bool OfferToAll() {
     std::vector<StagedStep*> line = InLine(state_);
+    offers_made_before_ = std::exchange(state_.deals.offers_made, 0);
+    offers_ = 0;
     if (line.empty()) return false;
     // One that needs more nodes must hold nobody up, and nothing is evicted for it.
     const Room most = EmptyLiveRoom(state_);
@@ -105,6 +159,7 @@ class Admission {
         admitted = (!IsDue(state_, *staged) && Offer(*staged)) || admitted;
     }
     admitted = admitted || std::ranges::any_of(line, std::bind_front(&Admission::Overtake, this));
+    if (admitted) state_.deals.offers_made = 0;  // The next pass begins at the head of the line.
     if (std::exchange(dealt_, false)) {
       if (admitted) EndDeal();
       grants().Record(state_);
@@ -122,13 +177,24 @@ class Admission {
     }
     const Price price = prices_->Of(staged);
     const std::int64_t need = price.wanted;
-    const bool needed = IsNeeded(state_, state_.streams.at(staged.stream), staged.step);
-    LendForBacklogs();
-    if (TryAdmit(staged, need, [&] { return FindRoom(staged, price, needed); }) ||
-        (needed && !staged.fill.expired && Insist(staged, price))) {
-      return true;
+    if (HasItsTurn()) {
+      const bool needed = IsNeeded(state_, state_.streams.at(staged.stream), staged.step);
+      LendForBacklogs();
+      if (TryAdmit(staged, need, [&] { return FindRoom(staged, price, needed); }) ||
+          (needed && !staged.fill.expired && Insist(staged, price))) {
+        return true;
+      }
     }
     due_waits_ = due_waits_ || (due && grants().QuotaThatHolds(staged, need) == nullptr);
+    return false;
+  }
+
+  // For each offer of a pass. One that is cut short is finished by later entries.
+  bool HasItsTurn() {
+    const std::uint64_t place = offers_++;
+    if (place < offers_made_before_ || state_.deals.offers_made > 0) return false;
+    if (HasDealsLeft() || place == offers_made_before_) return true;
+    state_.deals.offers_made = place;
     return false;
   }
 
@@ -170,12 +236,14 @@ class Admission {
     }
     const auto takes = [&](Margins margins, std::int64_t need) {
       const auto fits = [&] {
+        ++deals_;
         return !LoanIsUncovered() &&
                FitsBesideFloors(Grants(state_), staged, price, need, FreeRoom(state_), margins);
       };
       const auto take = [&] {
+        if (!TakePromises(state_, stream, staged.step, margins, fits)) return false;
         EndDeal();
-        return TakePromises(state_, stream, staged.step, margins, fits);
+        return true;
       };
       return MayFitBesideFloors(staged, price, need, free, margins) && TryAdmit(staged, need, take);
     };
@@ -197,6 +265,7 @@ class Admission {
     const bool is_new = IsNewcomer(state_, stream);
     std::optional<Prospect>& prospect = prospects_[{is_new, margins}];
     if (!prospect) {
+      ++deals_;
       const std::uint64_t promised = state_.promised_bytes;
       const WithoutPromises trial(state_, StepsThatYield(state_, is_new, margins));
       prospect.emplace(
@@ -261,11 +330,7 @@ class Admission {
 
   bool FindRoom(const StagedStep& staged, const Price& price, bool needed) {
     const std::int64_t need = price.wanted;
-    if (!dealt_ && HasPlenty(staged, need)) {
-      Stream& stream = state_.streams.at(staged.stream);
-      stream.room.granted_bytes = WindowSteps(stream) * need;
-      return true;
-    }
+    if (!dealt_ && TakeFromPlenty(staged, need)) return true;
     Victims& victims = needed ? vital_ : offered_;
     for (std::size_t evicted = 0; !Fits(staged, price, need, FreeRoom(state_)); EndDeal()) {
       // What leaves memory may have filled a window, which only a new deal shows.
@@ -279,6 +344,13 @@ class Admission {
       free.safe = free.all - BytesToBringOver(state_);
       return RestoresFullCluster(state_, staged, need) && Fits(staged, price, need, free);
     }
+    return true;
+  }
+
+  bool TakeFromPlenty(const StagedStep& staged, std::int64_t need) {
+    if (!HasPlenty(staged, need)) return false;
+    Stream& stream = state_.streams.at(staged.stream);
+    stream.room.granted_bytes = stream.room.allowed_bytes = WindowSteps(stream) * need;
     return true;
   }
 
@@ -321,10 +393,15 @@ class Admission {
 
   const Grants& grants() {
     dealt_ = true;
-    return grants_ ? *grants_ : grants_.emplace(state_);
+    if (grants_) return *grants_;
+    ++deals_;
+    return grants_.emplace(state_);
   }
 
   State& state_;
+  std::size_t& deals_;
+  std::uint64_t offers_ = 0;              // Of this pass over the line,
+  std::uint64_t offers_made_before_ = 0;  // and how many of its first were made by earlier entries.
   Victims vital_;
   Victims offered_;
   std::optional<Prices> prices_;
@@ -337,8 +414,8 @@ class Admission {
 };
 
 // A step that waits takes the room of those that only lag: in its own stream, and then in others,
-// unless it may be waiting for a quota.
-bool SkipForWaitingStep(State& state) {
+// unless it may be waiting for a quota. Says whether to offer that room in this entry.
+bool SkipForWaitingSteps(State& state, bool may_deal_again) {
   std::vector<StagedStep*> waiting = InLine(state);
   for (const Generation generation : state.short_of_metadata) {
     waiting.push_back(&state.steps.at(generation));
@@ -348,8 +425,10 @@ bool SkipForWaitingStep(State& state) {
   const auto uncapped = [&](const StagedStep* staged) {
     return IsDue(state, *staged) || !MemoryCapOf(state, staged->stream);
   };
-  return std::ranges::any_of(waiting, in_own) ||
-         (std::ranges::any_of(waiting, uncapped) && SkipInAnyStream(state));
+  const bool skipped = std::ranges::any_of(waiting, in_own) ||
+                       (std::ranges::any_of(waiting, uncapped) && SkipInAnyStream(state));
+  state.deals.is_owed = state.deals.is_owed || (skipped && !may_deal_again);
+  return skipped && may_deal_again;
 }
 
 }  // namespace
@@ -360,10 +439,25 @@ bool RoomIsVital(const State& state) {
 }
 
 void Admit(State& state) {
+  std::size_t deals = 0;
+  if (!MayDeal(state)) {
+    state.deals.is_owed = true;
+    return Admission(state, deals).RunWithoutDeal();
+  }
+  // The head of the line has yet to be offered what has come free since a pass was cut short.
+  const bool has_news = state.deals.is_owed || !state.changes->streams.empty();
+  state.deals.is_owed = state.deals.offers_made > 0 && has_news;
   do {
-    Admission(state).Run();
-    if (RepayIdleLoan(state)) Admission(state).Run();
-  } while (SkipForWaitingStep(state));
+    Admission(state, deals).Run();
+    if (RepayIdleLoan(state)) Admission(state, deals).Run();
+  } while (SkipForWaitingSteps(state, deals < MostDeals(state)));
+  if (deals > 0 || !state.line->empty()) PutOffNextDeal(state);
+}
+
+Status Apply(State& state, const DealRoom& /*deal*/) {
+  state.deals.next_at = 0;
+  state.changes->room = true;
+  return {};
 }
 
 }  // namespace sluice::core

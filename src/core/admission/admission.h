@@ -12,4 +12,7 @@ namespace sluice::core {
 // if it fits under the stream's quota in what all windows and the reserve for a lost host leave.
 void Admit(State& state);
 
+// See deal_pace.h.
+[[nodiscard]] Status Apply(State& state, const DealRoom& deal);
+
 }  // namespace sluice::core

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/admission/deal_pace.h"
 #include "core/admission/shortfall.h"
 #include "core/budget/line.h"
 #include "core/budget/loan.h"
@@ -123,6 +124,13 @@ std::string WhyLedgerIsFull(const State& state) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+Waits Waits::Roughly(const State& state, std::string holders) {
+  Waits waits(state);
+  waits.is_rough_ = true;
+  waits.holders_ = std::move(holders);
+  return waits;
+}
+
 Wait Waits::Of(const StagedStep& staged) {
   if (!PutsWait(staged)) {
     if (!overpromised_) overpromised_ = Overpromised(state_);
@@ -162,8 +170,8 @@ WaitCause Waits::CauseFor(const State& state, const StagedStep& staged) {
       PutsWait(*state.FindLive(stream, *std::prev(place)))) {
     return WaitCause::kOlderStep;
   }
-  Waits waits(state);
-  waits.holders_ = "";
+  Waits waits = Roughly(state, "");
+  waits.is_rough_ = HasManyStreams(state) || !MemoryCapOf(state, staged.stream);
   return waits.Of(staged).cause;
 }
 
@@ -177,7 +185,7 @@ Wait Waits::ForMemory(const StagedStep& staged) {
                 : RoomToAdmit(state_, staged);
   std::string why =
       fmt::format("it needs {} {} memory", FormatSize(need), suspended ? "more" : "of");
-  if (grants().AwaitsDeclaredWindow(staged)) {
+  if (!is_rough_ && grants().AwaitsDeclaredWindow(staged)) {
     need *= stream.room.open_steps;
     why = fmt::format("its window of {} steps needs {} of memory", stream.room.open_steps,
                       FormatSize(need));
@@ -185,7 +193,7 @@ Wait Waits::ForMemory(const StagedStep& staged) {
   const std::string behind =
       oldest != staged.step ? fmt::format("; the oldest unreleased step is {}", oldest) : "";
   std::string advice = AdviceOnOpenSteps(state_, stream, staged.step);
-  if (const std::string* quota = suspended ? nullptr : grants().QuotaThatHolds(staged, need)) {
+  if (const auto quota = suspended ? std::nullopt : QuotaThatHolds(staged, need)) {
     if (advice.empty() && stream.room.open_steps == 0 && RunsAhead(state_, staged)) {
       advice = "; if the ranks that an earlier step lacks wait for this put, declare open_steps";
     }
@@ -251,17 +259,30 @@ std::optional<Error> Waits::WhatToDeclare(const StagedStep& staged) {
                    staged.Name(), open, open + 1))};
 }
 
-std::string Waits::WithHolders(const std::string& why) {
-  if (!holders_) holders_ = HoldersOfMemory(state_, grants());
-  return holders_->empty() ? why : fmt::format("{}; {}", why, *holders_);
+std::optional<std::string> Waits::QuotaThatHolds(const StagedStep& staged, std::int64_t need) {
+  if (!is_rough_) {
+    const std::string* const quota = grants().QuotaThatHolds(staged, need);
+    return quota != nullptr ? std::optional(*quota) : std::nullopt;
+  }
+  const auto cap = MemoryCapOf(state_, staged.stream);
+  if (!cap || need > FreeRoom(state_).safe) return std::nullopt;
+  return std::string(cap->first);
 }
 
-Error WhyUnfinished(const State& state, const StagedStep& staged) {
+const std::string& Waits::Holders() {
+  return holders_ ? *holders_ : holders_.emplace(HoldersOfMemory(state_, grants()));
+}
+
+std::string Waits::WithHolders(const std::string& why) {
+  return Holders().empty() ? why : fmt::format("{}; {}", why, Holders());
+}
+
+Error WhyUnfinished(const State& state, const StagedStep& staged, Waits& waits) {
   if (staged.has_room() || IsOverdue(staged)) {
     return WhyUnsealed(state, staged);
   }
   return {Code::kNotYet,
-          fmt::format("{} is waiting for room: {}", staged.Name(), Waits(state).Of(staged).words)};
+          fmt::format("{} is waiting for room: {}", staged.Name(), waits.Of(staged).words)};
 }
 
 }  // namespace sluice::core

@@ -19,6 +19,12 @@ struct Wait {
 class Waits {
  public:
   explicit Waits(const State& state) : state_(state) {}
+  // For the words of single calls among many streams, which are not worth a deal each. It takes the
+  // `holders` of an earlier state, and blames a quota whenever the cluster has the room.
+  [[nodiscard]] static Waits Roughly(const State& state, std::string holders);
+
+  // What holds the memory, in words.
+  [[nodiscard]] const std::string& Holders();
 
   // Why its puts wait for room, or may find the nodes full.
   [[nodiscard]] Wait Of(const StagedStep& staged);
@@ -31,10 +37,13 @@ class Waits {
 
  private:
   [[nodiscard]] Wait ForMemory(const StagedStep& staged);
+  [[nodiscard]] std::optional<std::string> QuotaThatHolds(const StagedStep& staged,
+                                                          std::int64_t need);
   [[nodiscard]] std::string WithHolders(const std::string& why);
   [[nodiscard]] const Grants& grants() { return grants_ ? *grants_ : grants_.emplace(state_); }
 
   const State& state_;
+  bool is_rough_ = false;
   std::optional<bool> overpromised_;
   std::optional<Grants> grants_;
   std::optional<std::string> holders_;
@@ -46,6 +55,10 @@ class Waits {
 [[nodiscard]] std::string WhyLedgerIsFull(const State& state);
 
 // For its readers: that it waits for room, or else as WhyUnsealed.
-[[nodiscard]] Error WhyUnfinished(const State& state, const StagedStep& staged);
+[[nodiscard]] Error WhyUnfinished(const State& state, const StagedStep& staged, Waits& waits);
+[[nodiscard]] inline Error WhyUnfinished(const State& state, const StagedStep& staged) {
+  Waits waits(state);
+  return WhyUnfinished(state, staged, waits);
+}
 
 }  // namespace sluice::core

@@ -264,6 +264,9 @@ bool ShedFinishedStreams(State& state, const Stream& spared) {
 }
 
 void NoteClaimLapsed(State& state, Stream& stream, LogIndex finished_at) {
+  if (stream.room.crashed_at != 0 && stream.room.crashed_at == finished_at) {
+    stream.room.floor_lapsed = state.changes->room = true;
+  }
   if (stream.dormancy.finished_at != finished_at) return;
   stream.dormancy.claim_lapsed = true;
   state.changes->room = true;

@@ -51,6 +51,8 @@ constexpr std::uint64_t kFixedPut = Cost(30, 25);
 constexpr std::uint64_t kShare = Cost(64, 20);
 // A step's number, an attempt's id, or the like, in a tree.
 constexpr std::uint64_t kNote = Cost(64, 16);
+// Of one group, while the stream has steps.
+constexpr std::uint64_t kOwedSteps = Cost(320, 0);
 // The leader's warden also watches each lease.
 constexpr std::uint64_t kWatched = 96;
 constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
@@ -245,6 +247,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
            stream.writers.fenced.metadata_bytes +
            stream.writers.former.tenures.runs.size() * kRunOfRanks;
   bytes += stream.readers.withdrawn.last.size() * kNote;
+  if (!stream.steps.live.empty()) bytes += stream.news.groups.size() * kOwedSteps;
   if (stream.loss)
     bytes += (stream.loss->dropped.notes() + stream.loss->kept.notes()) * kNote +
              stream.loss->earlier_for.size() * kNamedNote;

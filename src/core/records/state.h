@@ -66,6 +66,13 @@ struct Changes {
 // What a full ledger has refused since it last freed anything. No declared step shows that wait.
 enum class Refused : std::uint8_t { kNothing, kBacklog, kNeeded };
 
+// admission/deal_pace.h has its rules.
+struct Deals {
+  LogIndex next_at = 0;           // No earlier entry makes one.
+  bool is_owed = false;           // Room may have come free that has yet to be offered.
+  std::uint64_t offers_made = 0;  // By a pass over the line that was cut short, if one was.
+};
+
 // The part of the ledger that grows with its use.
 struct Records {
   std::map<std::string, Stream, std::less<>> streams;
@@ -86,6 +93,7 @@ struct Records {
   std::map<std::string, Quota> quotas;              // By pattern. See windows/quotas.h.
   LogIndex quotas_changed_at = 0;
   std::map<std::string, std::uint64_t> quotas_sized_for;  // As in SetQuota.
+  Deals deals;
 
   // Kept in step with the above, so that an entry costs no pass over all steps or streams.
   std::set<Generation> short_of_metadata;

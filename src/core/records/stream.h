@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "core/records/ending.h"
+#include "core/records/owed_steps.h"
 #include "core/records/rank_runs.h"
 #include "core/records/sets.h"
 #include "core/records/staged_step.h"
@@ -168,6 +169,7 @@ struct StreamSteps {
   Unsaved<std::set<Step>> with_catalogs{};  // The live steps whose catalogs are in the ledger.
   Unsaved<std::set<Step>> unsettled{};      // Of those. See budget/backlog_loan.h.
   std::map<Step, Generation> remembered{};  // The last few that were freed.
+  Unsaved<OwedSteps> owed{};                // streams/holders.h keeps it.
 };
 
 // How its steps ended. streams/history.h has its rules.

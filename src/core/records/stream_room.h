@@ -43,6 +43,10 @@ struct StreamRoom {
 
   // The part of its window that its steps fill, or that is kept free for it: see windows/grants.h.
   std::uint64_t granted_bytes = 0;
+  std::uint64_t allowed_bytes = 0;  // Its steps pass no more than this on to its next ones.
+  // When its producers were all lost, if it has had steps ever since, and whether that is long ago.
+  LogIndex crashed_at = 0;
+  bool floor_lapsed = false;
 
   // Its last step that a writer declared after passing over one that has no room: see
   // budget/line.h.

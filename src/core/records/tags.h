@@ -83,6 +83,7 @@ struct Tags<core::State> {
     field(1191, state.live_breadth);
     field(1192, state.racks_changed_at);
     field(1400, state.doubted_before);
+    field(1540, state.deals);
   }
 };
 
@@ -209,6 +210,9 @@ struct Tags<core::Stream> {
     field(1272, stream.readers.in_mpi_job);
     field(1360, stream.room.overtaker);
     field(1520, stream.readers.discarded_marks);
+    field(1541, stream.room.allowed_bytes);
+    field(1542, stream.room.crashed_at);
+    field(1543, stream.room.floor_lapsed);
   }
 };
 

@@ -178,9 +178,11 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
 
 Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
   NoteWithdrawn(context.stream.readers.withdrawn, withdrawal.token, context.state.index);
-  for (const Generation generation : std::views::values(context.stream.steps.live)) {
-    StagedStep& staged = context.state.steps.at(generation);
-    NoteUnseen(context.stream, staged.step, withdrawal.consumer.group, withdrawal.token);
+  const OwedSteps& owed = context.stream.steps.owed.value;
+  const std::string& group = withdrawal.consumer.group;
+  for (auto step = owed.FirstFrom(group, 0); step; step = owed.FirstFrom(group, *step + 1)) {
+    StagedStep& staged = *context.state.FindLive(context.stream, *step);
+    NoteUnseen(context.stream, staged.step, group, withdrawal.token);
     if (staged.opens.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
     if (staged.opens.pins.empty()) context.state.Touch(staged);
     ReckonStep(context.state, staged);

@@ -92,6 +92,7 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
   group.released = {std::vector<bool>(ranks)};
   group.retired = 0;
   group.since = state.index;
+  NoteDealt(state.streams.at(staged.stream), staged, place);
   EndPinsOf(staged, staged.GroupName(place), ranks, kMaxRanks);
 }
 
@@ -155,9 +156,10 @@ Status CheckStatedRanks(const std::string& name, const Stream& stream, const std
 Status CheckDealtTo(const State& state, const Stream& stream, const std::string& group,
                     std::uint32_t stated, Step first, Step last) {
   if (stated == 0 || stated == kReadsWholeSteps || stated == OnlySizeOf(stream, group)) return {};
-  const auto& live = stream.steps.live;
-  for (auto step = live.lower_bound(first); step != live.end() && step->first <= last; ++step) {
-    const StagedStep& staged = state.steps.at(step->second);
+  const OwedSteps& owed = stream.steps.owed.value;
+  for (auto step = owed.FirstFrom(group, first); step && *step <= last;
+       step = owed.FirstFrom(group, *step + 1)) {
+    const StagedStep& staged = *state.FindLive(stream, *step);
     const std::optional<std::size_t> dealt = OtherSize(staged, group, stated);
     if (!dealt) continue;
     return Fail(Code::kConflict,

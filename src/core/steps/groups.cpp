@@ -16,11 +16,13 @@
 namespace sluice::core {
 namespace {
 
-std::size_t AddGroup(const State& state, StagedStep& staged, const std::string& name,
+std::size_t AddGroup(State& state, StagedStep& staged, const std::string& name,
                      std::uint32_t ranks) {
   staged.holders.groups.push_back({.released = {std::vector<bool>(ranks)}, .subscriber = name});
   staged.holders.groups.back().since = state.index;
-  return staged.holders.groups.size() - 1;
+  const std::size_t place = staged.holders.groups.size() - 1;
+  NoteDealt(state.streams.at(staged.stream), staged, place);
+  return place;
 }
 
 void RemoveGroup(StagedStep& staged, std::size_t place) {
@@ -94,6 +96,7 @@ void FixGroups(State& state, Stream& stream, StagedStep& staged) {
     // An export's record has the retirements and the size that came after its steps.
     if (!ComesByImport(stream, staged.step)) NoteLatestRanks(stream, group.name, ranks);
     staged.holders.groups.emplace_back().released.members.resize(ranks);
+    NoteDealt(stream, staged, staged.holders.groups.size() - 1);
     if (const auto left = subscriptions.left.extract(group.name)) {
       subscriptions.others_left_at = std::max(subscriptions.others_left_at, left.mapped());
     }

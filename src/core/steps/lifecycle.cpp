@@ -223,6 +223,7 @@ void ApplyRetirements(Stream& stream, StagedStep& staged) {
       return holder.group == retired.group && released.Has(holder.rank);
     });
   }
+  NoteReleases(stream, staged);
 }
 
 void Wake(State& state, StagedStep& staged) {
@@ -303,6 +304,12 @@ void RebuildLookups(State& state) {
     }
   }
   for (auto& [name, stream] : state.streams) {
+    stream.steps.owed.value = {};
+    for (const Generation generation : std::views::values(stream.steps.live)) {
+      const StagedStep& staged = state.steps.at(generation);
+      for (std::size_t group = 0; group < staged.holders.groups.size(); ++group)
+        NoteDealt(stream, staged, group);
+    }
     UpdateLine(state, stream);
     CountWindow(state, stream);
   }

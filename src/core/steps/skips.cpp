@@ -1,6 +1,7 @@
 #include "core/steps/skips.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "core/budget/dormancy.h"
@@ -38,6 +39,7 @@ void SkipFor(State& state, Stream& stream, StagedStep& staged, GroupProgress& gr
   group.contact = Contact::kSkipped;
   group.released.AddAll();
   EndPinsOf(staged, group.subscriber, 0, kMaxRanks);
+  NoteReleases(stream, staged);
   Subscriber& subscriber = stream.subscriptions.groups.at(group.subscriber);
   Lag& lag = subscriber.lag;
   EndHolding(subscriber, staged.step, /*told=*/false);
@@ -62,8 +64,50 @@ bool AllHaveIt(const StagedStep& staged, const GroupProgress& group) {
   return ranks >= group.released.members.size();
 }
 
+// The group has begun the step, and has then died or let go of it. If it skips the step now, no
+// rank that runs will have seen other steps than the rest. A script has no pin between its
+// commands.
+bool HasDeserted(const Stream& stream, const StagedStep& staged, const GroupProgress& group) {
+  const std::string& name = group.subscriber;
+  const auto pin = staged.opens.pins.lower_bound({{name, 0}, {}});
+  if (!group.begun() || (pin != staged.opens.pins.end() && pin->first.first.group == name))
+    return false;
+  if (FindWorkers(stream, name) != nullptr) return true;
+  const auto ranks_in = [&](const std::set<Consumer>& consumers) {
+    return std::count_if(consumers.lower_bound({name, 0}), consumers.lower_bound({name, kMaxRanks}),
+                         [&](const Consumer& one) { return group.released.Lacks(one.rank); });
+  };
+  if (ranks_in(staged.opens.dropped_by_script) > 0) return false;
+  const std::size_t done = group.released.count + ranks_in(staged.opens.dropped);
+  return done == group.retired || done == group.released.members.size();
+}
+
+// Only groups that may skip hold it, and each that has begun it has deserted it.
+bool IsDeserted(const Stream& stream, const StagedStep& staged) {
+  const auto is_at_work = [&](const GroupProgress& group) {
+    return StillHolds(group) && group.begun() && !HasDeserted(stream, staged, group);
+  };
+  return HasOwnRoom(staged) && std::ranges::none_of(staged.holders.groups, is_at_work);
+}
+
+// The oldest that a group with a max_lag holds, if more than `spared` are of that kind.
+StagedStep* OldestToSkip(State& state, const Stream& stream, std::size_t spared,
+                         const auto& is_of_kind) {
+  std::set<Step> oldest;
+  for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
+    std::size_t found = 0;
+    for (const Step step : subscriber.lag.held) {
+      if (!is_of_kind(*state.FindLive(stream, step))) continue;
+      oldest.insert(step);
+      if (++found > spared) break;
+    }
+  }
+  return oldest.size() > spared ? state.FindLive(stream, *oldest.begin()) : nullptr;
+}
+
 // The lag is that of the group's slowest rank, which may be at work on one step that it no longer
-// pins. So a rank that has died holds no more than a whole group that has.
+// pins. So a rank that has died holds no more than a whole group that has. A deserted step
+// is no lag, since it may never be taken again, and gives way whenever its room is needed.
 std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std::string& name,
                              const Subscriber& subscriber) {
   const std::optional<std::uint32_t> most = subscriber.terms.max_lag;
@@ -73,7 +117,7 @@ std::vector<Step> PastMaxLag(const State& state, const Stream& stream, const std
   for (const Step step : subscriber.lag.held) {
     const StagedStep& staged = *state.FindLive(stream, step);
     const GroupProgress& group = staged.holders.groups[FindGroup(staged, name).value()];
-    if (!group.may_skip || AllHaveIt(staged, group)) continue;
+    if (!group.may_skip || AllHaveIt(staged, group) || HasDeserted(stream, staged, group)) continue;
     if (group.begun()) {
       ++begun;
     } else {
@@ -145,20 +189,13 @@ bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const C
 
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
   Stream& stream = state.streams.at(name);
-  std::set<Step> oldest;
-  for (const Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
-    std::size_t found = 0;
-    for (const Step step : subscriber.lag.held) {
-      const StagedStep& staged = *state.FindLive(stream, step);
-      if (!MayBeSkipped(staged)) continue;
-      oldest.insert(step);
-      if (++found > spared) break;
-    }
+  StagedStep* staged = OldestToSkip(state, stream, spared, MayBeSkipped);
+  if (staged == nullptr) {
+    staged = OldestToSkip(state, stream, spared, std::bind_front(IsDeserted, std::cref(stream)));
   }
-  if (oldest.size() <= spared) return false;
-  StagedStep& staged = *state.FindLive(stream, *oldest.begin());
-  SkipForAll(state, stream, staged);
-  FreeIfReleased(state, staged);
+  if (staged == nullptr) return false;
+  SkipForAll(state, stream, *staged);
+  FreeIfReleased(state, *staged);
   ReckonStream(state, name, stream);
   return true;
 }
@@ -197,6 +234,7 @@ void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {
 }
 
 void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
+  NoteReleases(stream, staged);
   for (auto& [name, subscriber] : stream.subscriptions.groups) {
     const std::optional<std::size_t> place = FindGroup(staged, name);
     if (!place || !StillHolds(staged.holders.groups[*place])) {
@@ -211,6 +249,7 @@ void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
 }
 
 void NoteNotHeld(Stream& stream, const StagedStep& staged) {
+  stream.steps.owed->EraseIf(staged.step, [](const std::string& /*group*/) { return true; });
   for (Subscriber& subscriber : std::views::values(stream.subscriptions.groups)) {
     EndHolding(subscriber, staged.step, /*told=*/false);
   }

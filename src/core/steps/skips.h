@@ -1,7 +1,8 @@
 // When a subscriber with a `max_lag` skips a step, and how it is told.
 //
-// A group skips a step as one, and only while none of its ranks has opened or released it. So its
-// ranks always see the same steps. Word of a skip comes with the next later step that it opens.
+// A group skips a step as one, so its ranks always see the same steps. It does so only while none
+// of them has opened or released the step, or for the sake of room once all have deserted it. Word
+// of a skip comes with the next later step that it opens.
 #pragma once
 
 #include "core/records/state.h"
@@ -16,7 +17,7 @@ void SkipPastMaxLag(State& state, Stream& stream, StagedStep* completed = nullpt
 // is left for the caller to free.
 bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const Consumer& consumer);
 // Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
-// of those.
+// of those. Failing that, it does the same among those that are deserted.
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
 // The same for the sake of another stream. Each keeps one, for which its window has a place.
 bool SkipInAnyStream(State& state);

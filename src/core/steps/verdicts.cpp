@@ -304,15 +304,25 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
   if (Status active = CheckNotRetired(name, stream, consumer); !active) return Fail(active.error());
   const std::optional<Step> given_up = FirstUntold(stream, consumer, told);
   const std::optional<std::string> unknown = has_read ? std::nullopt : WhyUnknown(stream, consumer);
-  for (const auto& [step, generation] : stream.steps.live) {
-    if (given_up && *given_up <= step) break;
-    const StagedStep& staged = state.steps.at(generation);
-    if (!FindGroup(staged, consumer.group)) continue;
-    const Result<std::size_t> group = GroupOf(staged, consumer);
-    if (!group && unknown) return Fail(group.error());
-    if (group && !staged.holders.groups[*group].released.Has(consumer.rank) && !skip.contains(step))
-      return &staged;
+  const auto lacks = [&](Step step) {
+    const StagedStep& staged = *state.FindLive(stream, step);
+    return staged.holders.groups[FindGroup(staged, consumer.group).value()].released.Lacks(
+        consumer.rank);
+  };
+  const OwedSteps& owed = stream.steps.owed.value;
+  const auto is_first = [&](std::optional<Step> step) {
+    return step && !(given_up && given_up <= step);
+  };
+  if (const auto oldest = unknown ? owed.FirstFrom(consumer.group, 0) : std::nullopt;
+      is_first(oldest)) {
+    const Result<std::size_t> group = GroupOf(*state.FindLive(stream, oldest.value()), consumer);
+    if (!group) return Fail(group.error());
   }
+  std::optional<Step> next = owed.FirstFor(consumer.group, consumer.rank, lacks);
+  while (next && (skip.contains(*next) || !lacks(*next))) {
+    next = owed.FirstFrom(consumer.group, *next + 1);
+  }
+  if (is_first(next)) return state.FindLive(stream, next.value());
   if (given_up) {
     const bool exact = RemembersGiveUpsFrom(stream, *given_up, consumer);
     return exact ? GivenUp(name, *given_up) : TooManyGivenUp(name, *given_up);

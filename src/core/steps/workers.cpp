@@ -53,12 +53,14 @@ const StagedStep* Spread(const State& state, const Stream& stream, const Applica
                          const StagedStep& oldest, const std::set<Step>& taken) {
   const std::size_t choices = std::size_t{1} << std::min(applicant.races_lost, kMostDoublings);
   std::vector<const StagedStep*> free{&oldest};
-  for (auto live = stream.steps.live.upper_bound(oldest.step);
-       live != stream.steps.live.end() && free.size() < choices && oldest.complete(); ++live) {
-    const StagedStep& staged = state.steps.at(live->second);
-    const std::optional<std::size_t> group = FindGroup(staged, applicant.consumer.group);
-    if (group && staged.holders.groups[*group].released.Lacks(0) && staged.complete() &&
-        staged.catalog.present() && !taken.contains(staged.step)) {
+  std::optional<Step> step = oldest.step;
+  // The catalogs of a whole backlog may be away.
+  for (std::size_t left = choices + taken.size();
+       left > 0 && free.size() < choices && oldest.complete(); --left) {
+    step = stream.steps.owed->FirstFrom(applicant.consumer.group, *step + 1);
+    if (!step) break;
+    const StagedStep& staged = *state.FindLive(stream, *step);
+    if (staged.complete() && staged.catalog.present() && !taken.contains(staged.step)) {
       free.push_back(&staged);
     }
   }

@@ -29,6 +29,18 @@ std::uint32_t GroupsThatMaySkip(const Stream& stream) {
                                [](const Subscriber& one) { return one.terms.max_lag.has_value(); });
 }
 
+void NoteDealt(Stream& stream, const StagedStep& staged, std::size_t group) {
+  if (StillHolds(staged.holders.groups[group]))
+    stream.steps.owed->Deal(staged.GroupName(group), staged.step);
+}
+
+void NoteReleases(Stream& stream, const StagedStep& staged) {
+  stream.steps.owed->EraseIf(staged.step, [&](const std::string& name) {
+    const std::optional<std::size_t> place = FindGroup(staged, name);
+    return !place || !StillHolds(staged.holders.groups[*place]);
+  });
+}
+
 const Workers* FindWorkers(const Stream& stream, const std::string& group) {
   const auto found = stream.subscriptions.groups.find(group);
   if (found == stream.subscriptions.groups.end()) return nullptr;

@@ -22,6 +22,11 @@ namespace sluice::core {
 // How many subscribers may skip, and so need room for a step of their own.
 [[nodiscard]] std::uint32_t GroupsThatMaySkip(const Stream& stream);
 
+// These keep the stream's `owed` steps: once a step has its groups, or a group its ranks,
+void NoteDealt(Stream& stream, const StagedStep& staged, std::size_t group);
+// and once a group may have finished with it, or have left it.
+void NoteReleases(Stream& stream, const StagedStep& staged);
+
 // Null unless it is a group of workers.
 [[nodiscard]] const Workers* FindWorkers(const Stream& stream, const std::string& group);
 

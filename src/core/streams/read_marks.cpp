@@ -78,10 +78,11 @@ std::vector<Step> ReadByEarlierReaders(const State& state, const Stream& stream,
   std::vector<Step> read = MarksOf(stream, consumer);
   const auto group = stream.news.groups.find(consumer.group);
   if (group == stream.news.groups.end()) return read;
-  for (const auto& [step, generation] : stream.steps.live) {
-    if (step >= group->second.reached) break;
-    const StagedStep& staged = state.steps.at(generation);
-    if (staged.complete() && MayHaveOpened(staged, consumer)) read.push_back(step);
+  const OwedSteps& owed = stream.steps.owed.value;
+  for (auto step = owed.FirstFrom(consumer.group, 0); step && *step < group->second.reached;
+       step = owed.FirstFrom(consumer.group, *step + 1)) {
+    const StagedStep& staged = *state.FindLive(stream, *step);
+    if (staged.complete() && MayHaveOpened(staged, consumer)) read.push_back(*step);
   }
   return read;
 }

@@ -534,6 +534,7 @@ void Grants::Record(State& state) const {
   for (auto& [name, stream] : state.streams) {
     Check(holder != holders_.end() && holder->stream == &stream, "grants are of these streams");
     stream.room.granted_bytes = holder->window.filled + holder->sums.kept;
+    stream.room.allowed_bytes = holder->sums.allowed;
     ++holder;
   }
 }

@@ -26,6 +26,11 @@ bool HasPinOf(const StagedStep& staged, const Consumer& consumer) {
   return pin != staged.opens.pins.end() && pin->first.first == consumer;
 }
 
+bool HasCrashed(const Stream& stream) {
+  return stream.phase() == Phase::kProducerLost && !stream.HasLiveWriter() &&
+         !stream.steps.live.empty();
+}
+
 // One that has steps cannot lapse, and a crash does not end it.
 bool HasEnded(const State& state, const Stream& stream) {
   if (!MayGoOn(stream)) return true;
@@ -167,11 +172,12 @@ void Estimate(const State& state, const Stream& stream, const Lowest& lowest, Wi
   // But a rank that has sealed it is more likely to be just running ahead.
   const bool runs_ahead = lowest.in_writing != nullptr && lowest.in_writing->sealed.count > 0;
   PartList parts(window, lowest);
-  // Its producers may never return, and its steps keep it from lapsing. Once those are all on
-  // flash, it has no floor, or such streams would gather all of memory.
-  if (stream.phase() == Phase::kProducerLost && !stream.HasLiveWriter() &&
-      !stream.steps.live.empty() && !FollowsOpenSteps(state, stream, stream.End())) {
-    return parts.UpTo(step, lowest.first ? kFirst : kThird, lowest.first.has_value());
+  // Its producers may never return. Once they have had their time, and its steps are all on flash,
+  // it has no floor, or such streams would gather all of memory.
+  if (HasCrashed(stream) && !FollowsOpenSteps(state, stream, stream.End())) {
+    const bool has_floor =
+        lowest.first || (stream.room.crashed_at != 0 && !stream.room.floor_lapsed);
+    return parts.UpTo(step, has_floor ? kFirst : kThird, has_floor);
   }
   parts.UpTo(step, kFirst, true);
   if (lowest.before_gap) {
@@ -293,9 +299,13 @@ void NoteOpenSteps(const State& state, Stream& stream, const Consumer& consumer,
 
 void ReckonWindow(State& state, Stream& stream) {
   if (!MayGoOn(stream)) {
-    stream.room.granted_bytes = 0;
+    stream.room.granted_bytes = stream.room.allowed_bytes = 0;
     stream.room.largest = {};
     stream.room.records.reset();
+  }
+  if (HasCrashed(stream) != (stream.room.crashed_at != 0)) {
+    stream.room.crashed_at = HasCrashed(stream) ? state.index : 0;
+    stream.room.floor_lapsed = false;
   }
   CountWindow(state, stream);
 }

@@ -22,6 +22,8 @@ constexpr Duration kCatalogTurn = 3s;
 // For a holder to write its pages. Then it is given none for a while.
 constexpr Duration kPagePatience = 2s;
 constexpr Duration kSparedFor = 30s;
+// Passes come so many times as often while catalogs are on the move, or calls wait for that.
+constexpr int kHasteWhenAwaited = 10;
 
 // Whether the ledger would pass so many eighths of its budget, with `more`.
 bool Exceeds(const core::State& state, std::uint64_t more, std::uint64_t eighths) {
@@ -101,6 +103,9 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
       state_.metadata_bytes + state_.backlog_loan_bytes <= IdleAllowance(state_)) {
     return {};
   }
+  const bool is_awaited = had_work_ || round.starved || !state_.catalogs.wanted.empty();
+  const Duration period = PassPeriodFor(state_.steps.size() + state_.streams.size());
+  if (!passes_.Due(now, is_awaited ? period / kHasteWhenAwaited : period)) return {};
   std::erase_if(ages_, [this](const auto& one) { return !state_.steps.contains(one.first); });
   std::erase_if(spared_until_, [now](const auto& one) { return one.second <= now; });
   for (const Generation generation : state_.catalogs.wanted) {
@@ -115,6 +120,7 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
   if (std::ranges::any_of(round.waiting, has_none))
     round.waiting = {core::CatalogUse::kRepair, core::CatalogUse::kCall};
   for (const auto& [name, stream] : state_.streams) Review(name, stream, round);
+  had_work_ = !round.commands.empty();
   return std::move(round.commands);
 }
 

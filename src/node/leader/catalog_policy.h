@@ -9,6 +9,7 @@
 
 #include "core/records/state.h"
 #include "node/catalogs/catalog_limits.h"
+#include "node/pacing.h"
 #include "protocol/commands.h"
 
 namespace sluice::node {
@@ -61,6 +62,8 @@ class CatalogPolicy {
 
   const core::State& state_;
   CatalogLimits limits_;
+  Pace passes_;
+  bool had_work_ = false;  // In the last of those.
   std::map<Generation, Ages> ages_;
   std::map<NodeId, Instant> spared_until_;
 };

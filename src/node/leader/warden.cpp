@@ -3,19 +3,22 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/admission/deal_pace.h"
 #include "core/cluster/disk_copies.h"
 #include "core/cluster/voter_sites.h"
 #include "core/steps/moves.h"
+#include "node/pacing.h"
 
 namespace sluice::node {
 namespace {
 
 constexpr Duration kLongestStep = 250ms;
 
-// So that passes over thousands of steps take only a small part of the leader's time.
-constexpr Duration kStepReviewPeriodPerStep = 50us;
 // Within the notice that a put gives before it times out.
 constexpr Duration kLongestStepReviewPeriod = 1s;
+
+// A deal walks the streams a few times.
+constexpr int kDealPeriodFactor = 2;
 
 constexpr Duration kLeaseReviewPeriod = 250ms;
 // So that a pass over very many writers takes only a small part of the leader's time.
@@ -92,9 +95,14 @@ void Warden::Advance(Duration elapsed) { now_ += std::min(elapsed, kLongestStep)
 std::vector<core::Command> Warden::Review(const std::vector<consensus::Seat>& voters) {
   Commands commands;
   ReviewNodes(voters, commands);
+  if (core::AwaitsDeal(state_) && now_ >= next_deal_) {
+    next_deal_ = now_ + kDealPeriodFactor * PassPeriodFor(state_.streams.size());
+    commands.emplace_back(core::DealRoom{});
+  }
   if (now_ < next_step_review_) return commands;
-  next_step_review_ = now_ + std::min<Duration>(kStepReviewPeriodPerStep * state_.steps.size(),
-                                                kLongestStepReviewPeriod);
+  next_step_review_ =
+      now_ + std::min(PassPeriodFor(std::max(state_.steps.size(), state_.streams.size())),
+                      kLongestStepReviewPeriod);
   fills_.ReviewSteps(commands);
   for (core::StepCommand& spill : spill_policy_.Review(now_)) {
     commands.emplace_back(std::move(spill));
@@ -270,9 +278,11 @@ void Warden::ReviewPins(Commands& commands) {
 
 void Warden::ReviewIdleStreams(Commands& commands) {
   std::map<LogIndex, Duration> watched;
-  for (const auto& [finished_at, name] : state_.finished_streams) {
-    const core::Stream& stream = state_.streams.at(name);
-    if (stream.closed() || stream.dormancy.claim_lapsed) continue;
+  for (const auto& [name, stream] : state_.streams) {
+    const LogIndex finished_at = std::max(stream.dormancy.finished_at, stream.room.crashed_at);
+    if (finished_at == 0 || stream.closed() || stream.dormancy.claim_lapsed ||
+        stream.room.floor_lapsed)
+      continue;
     const Duration since = idle_since_.try_emplace(finished_at, now_).first->second;
     watched.emplace(finished_at, since);
     if (now_ - since < std::max<Duration>(stream.newest.fill_timeout, kIdleClaimLasts)) continue;

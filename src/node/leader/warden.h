@@ -94,6 +94,7 @@ class Warden {
   std::vector<Duration> absences_;  // Every node's `absent_at`, in order.
   Timeout spread_;
   Duration spread_needed_at_{};
+  Duration next_deal_{};
   Duration next_step_review_{};
   Duration next_lease_review_{};
   boost::unordered_flat_map<NodeId, NodeWatch> nodes_;

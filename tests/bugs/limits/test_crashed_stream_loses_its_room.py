@@ -1,19 +1,13 @@
-"""A model crashes, another stream's backlog takes its room, and the restarted model cannot put.
+"""A stream keeps the room for one step for at least 30 s after its model has crashed.
 
-Its one unread step has gone to flash, which is then full. It restarts well within 30 s.
-
-Cause: src/core/windows/window.cpp: a stream whose producers are lost, and whose steps are all on
-flash, has no floor (journal/rules/room.md). The manual has dropped that exception.
-
-Rule: a floor ends only by a close, or by the idle time that the manual gives.
+Its one unread step has gone to flash, which is then full, and another stream asks for all memory.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 LARGE, SMALL = 60 * MIB, 4 * MIB
 
 
-@open_bug("crashed_stream_loses_its_room")
 def test_crashed_stream_loses_its_room(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "128MiB", "--flash", "40MiB")
     cluster.start_all()

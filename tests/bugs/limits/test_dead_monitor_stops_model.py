@@ -1,18 +1,10 @@
-"""A monitor with `max_lag` that dies with steps open stops the model for good.
-
-Cause: a step that any rank or worker has once opened is never skipped, even after its pin has ended
-(`GroupProgress::begun`, as in src/core/streams/holders.cpp; journal/rules/clients.md).
-
-Rule: when a put needs the room, a step that nobody of the group has open, or has released, may be
-skipped.
-"""
+"""A monitor with `max_lag` that dies with steps open does not stop the model."""
 
 import pytest
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 
-@open_bug("dead_monitor_stops_model")
 @pytest.mark.parametrize(
     ("role", "processes", "nodes", "size"),
     [("reader", 1, 6, 70 * MIB), ("worker", 6, 3, 8 * MIB)],

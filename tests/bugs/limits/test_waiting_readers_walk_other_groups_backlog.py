@@ -1,19 +1,7 @@
 """A backlog of thousands of steps needs no setting, and a stopped group stops nobody else.
 
-One group of a stream is 10,000 small steps behind, and another, of 512 ranks, keeps up. Right: a
-step costs the nodes about what it costs without that backlog. Got: 35 to 70 times as much of their
-control threads, on which all calls wait. So the model's step takes seconds, and so does a put of
-any other stream. With 20,000 steps and 1,024 readers no node answers any more: puts of 8 bytes get
-`unavailable` after 60 s, another stream's put takes 53 s, and the logs blame NAT.
-
-Cause: core/steps/verdicts.cpp, NextToRead, walks the stream's live steps from the oldest, past all
-that this consumer has released or is not owed. node/gateway/gateway.cpp, Gateway::Open, calls it
-for every waiting reader each time Gateway::Wake is told of an entry that touches the stream, and a
-few times for each open besides. So a step costs readers x wakes x backlog, in one turn of the
-control thread for each wake.
-
-Rule: the work of a call, and of waking it, must not grow with the steps that it passes over. Keep
-for each group the first step that it has not finished, and begin the search there.
+One group of a stream is 10,000 small steps behind, and another, of 512 ranks, keeps up. A step
+costs the nodes about what it costs without that backlog.
 """
 
 import threading
@@ -23,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import Lab, Nodes, expect, open_bug
+from lab import Lab, Nodes, expect
 from lab.deep_backlogs import control_seconds, leave_backlog
 
 BACKLOG = 10_000
@@ -70,7 +58,6 @@ def cost_of_steps(cluster: Nodes, stream: str) -> float:
     return marks[-1] - marks[0]
 
 
-@open_bug("waiting_readers_walk_other_groups_backlog")
 def test_waiting_readers_walk_other_groups_backlog(lab: Lab, trigger: bool, one_run: None) -> None:
     cluster = lab.nodes(4, "--memory", "512MiB")
     cluster.start_all()

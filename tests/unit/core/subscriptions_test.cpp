@@ -388,6 +388,46 @@ TEST(MaxLagInFullMemory, ADeadRankDoesNotStallTheModel) {
   }
 }
 
+// What each rank of a monitor has done with the only step that memory holds.
+enum class Left : std::uint8_t { kUnopened, kOpen, kByDying, kDropped, kByScript, kReleased };
+
+bool GivesWayWhenLeft(const std::vector<Left>& ranks) {
+  Rig rig;
+  Followed ocean{rig};
+  ocean.declaration.arrays = StepOf(40 * kMiB).arrays;
+  ocean.Subscribe("monitor", {.ranks = static_cast<std::uint32_t>(ranks.size()), .max_lag = 1});
+  EXPECT_TRUE(ocean.Puts(0, 1));
+  const Generation generation = rig.Find("ocean", 0)->generation;
+  for (Rank rank = 0; rank < ranks.size(); ++rank) {
+    const Left left = ranks[rank];
+    const core::Pin pin{0, {"monitor", rank}, Token{rank + 1}, 0, SessionId{rank + 1}};
+    if (left != Left::kUnopened) ocean.Must(pin);
+    if (left == Left::kByDying)
+      rig.Apply(core::StepCommand{generation, core::EndPins{pin.session}});
+    if (left == Left::kDropped || left == Left::kByScript)
+      ocean.Must(core::Unpin{.pin = pin, .of_script = left == Left::kByScript});
+    if (left == Left::kReleased) ocean.Must(core::Release{0, pin.consumer});
+  }
+  EXPECT_NE(rig.Find("ocean", 0), nullptr);
+  if (!ocean.Puts(1, 2)) return false;
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    EXPECT_THAT(ocean.Open({"monitor", rank}, 1), ElementsAre(0));
+  return true;
+}
+
+TEST(MaxLagInFullMemory, ADesertedStepGivesWayUnlessRanksWouldSeeDifferentSteps) {
+  using enum Left;
+  EXPECT_TRUE(GivesWayWhenLeft({kByDying}));
+  EXPECT_TRUE(GivesWayWhenLeft({kDropped}));
+  EXPECT_TRUE(GivesWayWhenLeft({kByDying, kUnopened, kByDying}));
+  EXPECT_TRUE(GivesWayWhenLeft({kReleased, kDropped}));
+  EXPECT_FALSE(GivesWayWhenLeft({kOpen}));
+  EXPECT_FALSE(GivesWayWhenLeft({kByScript}));
+  EXPECT_FALSE(GivesWayWhenLeft({kByDying, kOpen}));
+  EXPECT_FALSE(GivesWayWhenLeft({kReleased, kUnopened}));
+  EXPECT_FALSE(GivesWayWhenLeft({kDropped, kUnopened}));
+}
+
 TEST(MaxLagInFullMemory, GivesWayToAnotherStreamsBacklog) {
   Rig rig({.nodes = 10});
   Followed ocean{rig};
