@@ -12,6 +12,7 @@
 #include "node/catalogs/page_sender.h"
 #include "node/gateway/control_port.h"
 #include "node/gateway/directory_desk.h"
+#include "node/gateway/plan_room.h"
 #include "node/health/lookout.h"
 #include "node/health/vitals.h"
 #include "node/history/history_desk.h"
@@ -93,8 +94,9 @@ class StagingNode final : public Node {
                 [this] { return !replica_checker_.differs(); }),
         page_keeper_(self_, state(), proposer_,
                      {*io_.log, config.disk_is_absent ? nullptr : io_.disk, *io_.disk_loop}),
-        gateway_(self_, state(), proposer_, feed_, *store_, [this] { return port_.UnsentBytes(); }),
-        surveyor_(self_, state(), peers_, feed_, proposer_),
+        gateway_(self_, state(), proposer_, feed_, *store_, replies_,
+                 [this] { return port_.UnsentBytes(); }),
+        surveyor_(self_, state(), peers_, feed_, proposer_, replies_),
         log_clock_(config.clock_offset),
         clocks_(state(), self_.loop, *io_.log, *io_.disk_loop, config.clock_offset),
         history_(state(), HistoryBytesFor(io_.arena.size())),
@@ -567,12 +569,16 @@ class StagingNode final : public Node {
   PageSender page_sender_{self_, state(), proposer_, page_keeper_};
   std::optional<MissingFlash> missing_flash_;
   std::optional<MissingMemory> missing_memory_;
+  ReplyRoom replies_{
+      self_.loop,
+      [this] { return HasRoomForLongReply(port_.UnsentBytes(), self_.info.memory_bytes); },
+      std::bind_front(&Keeper::LendForReply, &keeper_)};
   Gateway gateway_;
   Surveyor surveyor_;
   LogClock log_clock_;
   KeptClocks clocks_;
   StepHistory history_;
-  HistoryDesk history_desk_{self_, state(), history_, peers_, feed_};
+  HistoryDesk history_desk_{self_, state(), history_, peers_, feed_, replies_};
   Lookout lookout_;
   Outreach outreach_{self_, state(), peers_};
   TrueFolder true_folder_{self_, state(), feed_, proposer_, disk_copy_};

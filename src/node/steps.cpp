@@ -55,6 +55,11 @@ const core::StagedStep* Steps::After(const core::StagedStep& staged) const {
   return next != live.end() ? Find(next->second) : nullptr;
 }
 
+std::uint64_t Steps::UnpromisedRoomOfANode() const {
+  return std::max<std::int64_t>(core::FreeRoom(state_).all, 0) /
+         std::max<std::uint64_t>(core::Members(state_), 1);
+}
+
 ClusterStatus Steps::Describe() const { return core::StatusOf(state_); }
 
 }  // namespace sluice::node

@@ -37,11 +37,15 @@ class Steps {
   // store has `used_bytes` in memory.
   [[nodiscard]] std::uint64_t RoomToAdopt(NodeId self, const core::Share& share,
                                           std::uint64_t bytes, std::uint64_t used_bytes) const;
+  [[nodiscard]] std::uint64_t UnpromisedRoomOfANode() const;
   // Whether they could take over all that it has in memory, and have as much again for new steps.
   [[nodiscard]] bool OthersCanSpareRoomFor(NodeId node) const;
 
   // All that the ledger alone knows.
   [[nodiscard]] ClusterStatus Describe() const;
+  [[nodiscard]] std::size_t LinesOfStatus() const {
+    return state_.steps.size() + state_.streams.size();
+  }
   // `status` is from Describe.
   [[nodiscard]] Absences NoteAbsences(ClusterStatus& status, std::vector<bool> present) const {
     return {state_, status, std::move(present)};

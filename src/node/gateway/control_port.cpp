@@ -22,9 +22,12 @@ constexpr Duration kStallPatience = 2s;
 // Shorter ones are within what a call is allowed.
 constexpr std::size_t kLongMessageBytes = 2 * kKiB;
 
-// A call takes about 2 KiB. The first ones are part of a node's fixed share.
+// Without what the CallRoom counts.
+constexpr std::size_t kCallBytes = 2 * kKiB;
+
+// The first ones are part of a node's fixed share.
 std::size_t MostCalls(std::uint64_t arena_bytes) {
-  return 2048 + MoreCallBytesFor(arena_bytes) / (2 * kKiB);
+  return 2048 + MoreCallBytesFor(arena_bytes) / kCallBytes;
 }
 
 }  // namespace
@@ -128,6 +131,7 @@ class ControlPort::Connection final : public io::Receiver {
   struct Call {
     Intake::Room room;
     Gateway::Answer answer;
+    CallRoom::Place place{};
   };
 
   [[nodiscard]] wire::Ping BarePing() const {
@@ -190,10 +194,26 @@ class ControlPort::Connection final : public io::Receiver {
   bool Handle(wire::Request request) {
     if (!client_ && !TakeAsClient(request)) return true;
     // Calls that wait must leave room for those that they wait for. The rest ask again later.
-    const Timeout patience = port_.calls_ < port_.most_calls_ / 2 ? request.patience : Timeout();
+    CallRoom::Place place = port_.call_room_.Take(request.what);
+    const bool may_wait = place.may_wait && port_.calls_ < port_.most_calls_ / 2;
+    const Timeout patience = may_wait ? request.patience : Timeout();
     const Instant deadline = io::DeadlineAfter(parts_.self.loop.Now(), patience);
     std::visit([&](auto& what) { Serve(request.id, std::move(what), deadline); }, request.what);
+    if (place.held) KeepIfItFits(request.id, std::move(place));
     return true;
+  }
+
+  void KeepIfItFits(std::uint64_t id, CallRoom::Place place) {
+    const auto call = open_.find(id);
+    if (call == open_.end()) return;
+    if (place.fits) {
+      call->second.place = std::move(place);
+      return;
+    }
+    End(id);
+    Reply(id, Error{Code::kBackpressure,
+                    fmt::format("node {} has no room for another large call to wait; try again",
+                                parts_.self.id())});
   }
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
@@ -336,6 +356,8 @@ class ControlPort::Connection final : public io::Receiver {
 ControlPort::ControlPort(Parts parts)
     : parts_(std::move(parts)),
       most_calls_(MostCalls(parts_.self.info.memory_bytes)),
+      // Only half of the calls may wait, and the others are brief.
+      call_room_(most_calls_ / 2 * kCallBytes),
       intake_(parts_.self.loop, parts_.self.info.memory_bytes,
               std::bind_front(&ControlPort::LetIn, this)) {}
 

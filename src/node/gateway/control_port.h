@@ -7,6 +7,7 @@
 #include <set>
 
 #include "node/descriptor_shares.h"
+#include "node/gateway/call_room.h"
 #include "node/gateway/gateway.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/surveyor.h"
@@ -65,6 +66,7 @@ class ControlPort {
   Parts parts_;
   std::size_t most_calls_;
   std::size_t calls_ = 0;  // In progress, on all connections.
+  CallRoom call_room_;
   std::size_t clients_ = 0;
   Pace warnings_;
   wire::Heartbeat leases_;

@@ -152,13 +152,14 @@ class Gateway::OpenClock {
 };
 
 Gateway::Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
-                 store::Store& store, std::function<std::size_t()> unsent_bytes)
+                 store::Store& store, ReplyRoom& replies, std::function<std::size_t()> unsent_bytes)
     : self_(self),
       state_(state),
       lookups_(state),
       proposer_(proposer),
       feed_(feed),
       store_(store),
+      replies_(replies),
       courier_(self, state, proposer, feed),
       forerunner_(self, state, proposer, store),
       catalogs_(state, proposer),
@@ -647,6 +648,10 @@ Gateway::Answer Gateway::Serve(wire::Observe observe, Instant deadline) {
 Gateway::Answer Gateway::Serve(wire::ListSteps list, Instant deadline) {
   auto synced = CatchUp();
   co_await synced;
+  constexpr std::size_t kNumbersPerLine = 32;
+  auto entering =
+      replies_.Enter(list.group.empty() ? lookups_.CountSteps(list.stream) / kNumbersPerLine : 0);
+  const ReplyRoom::Turn turn = co_await entering;
   if (Status served = core::CheckServed(state_, list.stream); !served) co_return served.error();
   if (list.group.empty()) co_return lookups_.CompleteSteps(list.stream);
   auto telling = TellReader(list.stream, lookups_.SkippedSteps(list), deadline, /*resumes=*/true);
@@ -663,6 +668,8 @@ Gateway::Answer Gateway::Serve(wire::CheckLoss check, Instant /*deadline*/) {
 Gateway::Answer Gateway::Serve(wire::ReadStream read, Instant /*deadline*/) {
   auto synced = CatchUp();
   co_await synced;
+  auto entering = replies_.Enter(lookups_.LinesOfImage(read));
+  const ReplyRoom::Turn turn = co_await entering;
   if (Status served = core::CheckServed(state_, read.stream); !served) co_return served.error();
   co_return lookups_.ImageOf(read);
 }

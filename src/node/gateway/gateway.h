@@ -12,6 +12,7 @@
 #include "node/gateway/held_puts.h"
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
+#include "node/gateway/reply_room.h"
 #include "node/replication/proposer.h"
 #include "store/store.h"
 
@@ -23,7 +24,7 @@ class Gateway {
 
   // `unsent_bytes` gives those of the replies that clients have yet to take.
   Gateway(const Self& self, const core::State& state, Proposer& proposer, const Feed& feed,
-          store::Store& store, std::function<std::size_t()> unsent_bytes);
+          store::Store& store, ReplyRoom& replies, std::function<std::size_t()> unsent_bytes);
 
   Answer Serve(core::Command command, Instant deadline);
   Answer Serve(core::StreamCommand command, Instant deadline);
@@ -126,6 +127,7 @@ class Gateway {
   Proposer& proposer_;
   const Feed& feed_;
   store::Store& store_;
+  ReplyRoom& replies_;
   Courier courier_;
   Forerunner forerunner_;
   CatalogRequests catalogs_;

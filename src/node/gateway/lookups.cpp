@@ -1,8 +1,10 @@
 #include "node/gateway/lookups.h"
 
 #include "base/text.h"
+#include "core/admission/deal_pace.h"
 #include "core/budget/dormancy.h"
 #include "core/cluster/room.h"
+#include "core/records/metadata.h"
 #include "core/recovery/salvage.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/imports.h"
@@ -412,7 +414,13 @@ bool Lookups::MustUseEveryHost() const {
 
 core::Waits& Lookups::waits() const {
   const std::pair now(state_.index, state_.outcomes_hash);
-  return std::exchange(waits_at_, now) == now && waits_ ? *waits_ : waits_.emplace(state_);
+  if (std::exchange(waits_at_, now) == now && waits_) return *waits_;
+  if (!core::HasManyStreams(state_)) return waits_.emplace(state_);
+  if (holders_at_ == 0 || state_.index - holders_at_ > core::EntriesPerDeal(state_)) {
+    holders_ = core::Waits(state_).Holders();
+    holders_at_ = state_.index;
+  }
+  return waits_.emplace(core::Waits::Roughly(state_, holders_));
 }
 
 bool Lookups::IsFinished(const std::string& name) const {
@@ -463,7 +471,19 @@ std::optional<Declaration> Lookups::DeclarationOf(const wire::Opened& opened) co
 }
 
 Error Lookups::WhyUnfinished(const core::StagedStep& staged) const {
-  return core::WhyUnfinished(state_, staged);
+  return core::WhyUnfinished(state_, staged, waits());
+}
+
+std::size_t Lookups::CountSteps(const std::string& name) const {
+  const core::Stream* const stream = state_.FindStream(name);
+  return stream != nullptr ? stream->steps.live.size() : 0;
+}
+
+std::size_t Lookups::LinesOfImage(const wire::ReadStream& read) const {
+  if (read.only) return 1;
+  if (!read.stream.empty()) return CountSteps(read.stream);
+  constexpr std::uint64_t kDormantBytesPerLine = kKiB;
+  return state_.streams.size() + core::MetadataOf(state_.dormant) / kDormantBytesPerLine;
 }
 
 wire::StreamImage Lookups::ImageOf(const wire::ReadStream& read) const {

@@ -44,6 +44,9 @@ class Lookups {
   [[nodiscard]] std::uint32_t DeliveryFor(const wire::Open& open,
                                           const core::StagedStep& staged) const;
   [[nodiscard]] Status CheckLoss(Generation generation) const;
+  [[nodiscard]] std::size_t CountSteps(const std::string& name) const;
+  // For the ReplyRoom.
+  [[nodiscard]] std::size_t LinesOfImage(const wire::ReadStream& read) const;
 
   // If the put's writer is fenced, or its run may not add to the step.
   [[nodiscard]] std::optional<core::Objection> ObjectionTo(const wire::Begin& begin) const;
@@ -88,6 +91,8 @@ class Lookups {
   // Shared by all the puts that look at one state, since thousands may wait.
   mutable std::optional<core::Waits> waits_;
   mutable std::pair<LogIndex, std::uint64_t> waits_at_;
+  mutable std::string holders_;  // Among many streams: as of that entry.
+  mutable LogIndex holders_at_ = 0;
   mutable bool every_host_ = false;
   mutable std::pair<LogIndex, std::uint64_t> every_host_at_;
 };

@@ -48,8 +48,14 @@ std::string TroubleOf(const wire::Report& report) {
 }  // namespace
 
 Surveyor::Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
-                   Proposer& proposer)
-    : self_(self), state_(state), steps_(state), peers_(peers), feed_(feed), proposer_(proposer) {}
+                   Proposer& proposer, ReplyRoom& replies)
+    : self_(self),
+      state_(state),
+      steps_(state),
+      peers_(peers),
+      feed_(feed),
+      proposer_(proposer),
+      replies_(replies) {}
 
 io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, wire::Survey request,
                                                  std::optional<wire::AcceptLoss> accepted) {
@@ -86,6 +92,45 @@ io::Coroutine<wire::Reply::What> Surveyor::Serve(Instant deadline, wire::Survey 
   }
   if (!has_quorum && accepted) PassOnConsent(*reports, *accepted);
   if (has_quorum && accepted) PassOnConsentToMemory(*reports, *accepted);
+  auto answering =
+      AnswerInTurn(std::make_shared<const Survey>(Survey{survey, has_quorum, reports}));
+  co_return co_await answering;
+}
+
+bool Surveyor::Survey::Answers(const Survey& other) const {
+  return serial >= other.serial && has_quorum == other.has_quorum &&
+         std::ranges::equal(std::views::keys(*reports), std::views::keys(*other.reports));
+}
+
+io::Coroutine<wire::Reply::What> Surveyor::AnswerInTurn(std::shared_ptr<const Survey> own) {
+  std::shared_ptr<Queue> queue = queue_.lock();
+  if (!queue) queue_ = queue = std::make_shared<Queue>();
+  std::erase_if(queue->waiting, [](const auto& entry) { return entry.second.expired(); });
+  queue->waiting[own->serial] = own;
+  auto entering = replies_.Enter(steps_.LinesOfStatus());
+  const ReplyRoom::Turn turn = co_await entering;
+  queue->waiting.erase(own->serial);
+  if (!turn) {
+    auto summing = StatusFrom(*own);
+    co_return co_await summing;
+  }
+  if (!queue->status || !queue->answered.Answers(*own)) {
+    queue->status.reset();
+    queue->answered = *own;
+    for (const auto& [serial, waiting] : queue->waiting) {
+      const std::shared_ptr<const Survey> later = waiting.lock();
+      if (later && later->Answers(queue->answered)) queue->answered = *later;
+    }
+    auto summing = StatusFrom(queue->answered);
+    queue->status = co_await summing;
+  }
+  if (!queue->waiting.empty()) co_return queue->status.value();
+  co_return std::exchange(queue->status, std::nullopt).value();
+}
+
+io::Coroutine<ClusterStatus> Surveyor::StatusFrom(Survey survey) {
+  const bool has_quorum = survey.has_quorum;
+  const std::shared_ptr<const Reports> reports = survey.reports;
   ClusterStatus status = Summarise(*reports, has_quorum);
   const bool all_sound = std::ranges::all_of(std::views::values(*reports), &wire::Report::sound) &&
                          state_.on_disk >= state_.rearranged_at;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "io/coroutine.h"
+#include "node/gateway/reply_room.h"
 #include "node/replication/proposer.h"
 #include "node/steps.h"
 
@@ -14,7 +15,7 @@ namespace sluice::node {
 class Surveyor {
  public:
   Surveyor(const Self& self, const core::State& state, Peers& peers, const Feed& feed,
-           Proposer& proposer);
+           Proposer& proposer, ReplyRoom& replies);
 
   // A node that is late is waited for as long as the leader would wait, or until `deadline`, and
   // for one full round however early that is. A hasty request does without one that its watchers
@@ -31,6 +32,24 @@ class Surveyor {
     std::map<NodeId, Instant> since{};
   };
 
+  struct Survey {
+    std::uint64_t serial = 0;
+    bool has_quorum = false;
+    std::shared_ptr<Reports> reports{};
+
+    // It began no earlier than the other, and has heard from the same nodes.
+    [[nodiscard]] bool Answers(const Survey& other) const;
+  };
+  // Of the calls that wait for their turn at the ReplyRoom.
+  struct Queue {
+    std::map<std::uint64_t, std::weak_ptr<const Survey>> waiting;
+    Survey answered;
+    std::optional<ClusterStatus> status;
+  };
+
+  // A long status is made once for all the calls that wait together.
+  io::Coroutine<wire::Reply::What> AnswerInTurn(std::shared_ptr<const Survey> own);
+  io::Coroutine<ClusterStatus> StatusFrom(Survey survey);
   // On a node with no ledger: the others, beyond the founders, that have called it.
   [[nodiscard]] std::set<NodeId> Unlisted() const;
   void PassOnConsent(const Reports& reports, const wire::AcceptLoss& accepted);
@@ -59,8 +78,10 @@ class Surveyor {
   Peers& peers_;
   const Feed& feed_;
   Proposer& proposer_;
+  ReplyRoom& replies_;
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, std::weak_ptr<Reports>> surveys_;
+  std::weak_ptr<Queue> queue_;
 };
 
 }  // namespace sluice::node

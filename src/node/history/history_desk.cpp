@@ -31,6 +31,11 @@ io::Coroutine<wire::Reply::What> HistoryDesk::Serve(wire::ReadHistory wanted) {
 }
 
 io::Coroutine<wire::Reply::What> HistoryDesk::Serve(wire::ListStreams wanted) {
+  // A line sums up its stream's steps, which takes time but no memory.
+  constexpr std::size_t kStepsPerLine = 8;
+  auto entering = replies_.Enter((wanted.stream.empty() ? state_.streams.size() : 1) +
+                                 state_.steps.size() / kStepsPerLine);
+  const ReplyRoom::Turn turn = co_await entering;
   Result<wire::StreamListing> listing = ListingOf(state_, wanted);
   if (!listing) co_return std::move(listing.error());
   co_return std::move(*listing);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "io/coroutine.h"
+#include "node/gateway/reply_room.h"
 #include "node/history/step_history.h"
 #include "node/replication/feed.h"
 #include "wire/client_messages.h"
@@ -16,8 +17,13 @@ namespace sluice::node {
 class HistoryDesk {
  public:
   HistoryDesk(const Self& self, const core::State& state, const StepHistory& history, Peers& peers,
-              const Feed& feed)
-      : self_(self), state_(state), history_(history), peers_(peers), feed_(feed) {}
+              const Feed& feed, ReplyRoom& replies)
+      : self_(self),
+        state_(state),
+        history_(history),
+        peers_(peers),
+        feed_(feed),
+        replies_(replies) {}
 
   io::Coroutine<wire::Reply::What> Serve(wire::ReadHistory wanted);
   io::Coroutine<wire::Reply::What> Serve(wire::ListStreams wanted);
@@ -38,6 +44,7 @@ class HistoryDesk {
   const StepHistory& history_;
   Peers& peers_;
   const Feed& feed_;
+  ReplyRoom& replies_;
   std::map<std::uint64_t, std::weak_ptr<Gathering>> gatherings_;
 };
 

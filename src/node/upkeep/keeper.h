@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "node/slack.h"
 #include "node/upkeep/auditor.h"
 #include "node/upkeep/flash_prefetch.h"
 #include "node/upkeep/flash_witness.h"
@@ -23,6 +24,12 @@ class Keeper {
   void LendEndedSteps();
   [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes) {
     return room_.LendForMessage(bytes);
+  }
+  // Only what the slack cannot hold, and none that a step has been promised.
+  [[nodiscard]] std::shared_ptr<const void> LendForReply(std::uint64_t bytes) {
+    if (bytes <= kSlackBytes / 2) return nullptr;
+    return room_.LendBesideLedger(
+        std::min(bytes - kSlackBytes / 2, steps_.UnpromisedRoomOfANode() / 2));
   }
   // After each entry. All but the largest evictions and frees take effect before this returns.
   void OnChanges(const core::Changes& changes);

@@ -28,7 +28,14 @@ void RoomAccount::Lend() {
 }
 
 std::shared_ptr<const void> RoomAccount::LendForMessage(std::uint64_t bytes) {
-  const std::uint64_t wanted = core::Excess(core::kSnapshotCopies * bytes, self_.info.ledger_bytes);
+  return LendInAll(core::Excess(core::kSnapshotCopies * bytes, self_.info.ledger_bytes));
+}
+
+std::shared_ptr<const void> RoomAccount::LendBesideLedger(std::uint64_t bytes) {
+  return LendInAll(state_.lent_bytes() + bytes);
+}
+
+std::shared_ptr<const void> RoomAccount::LendInAll(std::uint64_t wanted) {
   if (wanted <= state_.lent_bytes()) return nullptr;
   std::shared_ptr<std::uint64_t> loan = lent_for_messages_.lock();
   if (!loan) lent_for_messages_ = loan = std::make_shared<std::uint64_t>(0);

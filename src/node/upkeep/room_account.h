@@ -20,6 +20,8 @@ class RoomAccount {
   // A peer's message may be the snapshot of a ledger that has borrowed far more than this replica
   // knows. Lends at once what its copies would take, for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes);
+  // The same for heap beside the ledger's.
+  [[nodiscard]] std::shared_ptr<const void> LendBesideLedger(std::uint64_t bytes);
   [[nodiscard]] bool LoanHasChanged() const { return state_.lent_bytes() != lent_bytes_; }
   // Adds to `load` the memory that the system withholds.
   void Report(core::RepairLoad load);
@@ -36,6 +38,7 @@ class RoomAccount {
   [[nodiscard]] bool Full() const;
 
  private:
+  [[nodiscard]] std::shared_ptr<const void> LendInAll(std::uint64_t wanted);
   const Self& self_;
   const core::Overview& state_;
   store::Store& store_;

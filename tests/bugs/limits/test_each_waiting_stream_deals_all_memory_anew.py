@@ -1,23 +1,11 @@
 """Streams whose steps do not all fit take turns, and the nodes go on serving.
 
 An ensemble of 1,000 members, each with a stream, puts one step each, and most of them must wait for
-room. Each step is released as soon as it is there. Right: that costs the nodes about what it costs
-when all fit. Got: 40 to 50 times as much of their control threads, and one entry alone stops every
-node for 2 to 3 s. It grows with the square of the streams. With 4,000 members on nodes of 1 GiB, no
-node answers for a minute at a time: in 150 s four steps were released, and a put of 64 bytes to
-another stream got `unavailable`.
-
-Cause: core/admission/admission.cpp. Admission::OfferToAll offers room to every waiting stream after
-each entry that changes the room. Each step that is admitted, and each that Insist tries in vain,
-ends the deal, and the next makes a new core::Grants (core/windows/grants.cpp), which walks and
-sorts all streams. Insist's `fits` makes one more at each call. So an entry costs waiting streams x
-all streams, on every node, in one turn.
-
-Rule: one entry makes a bounded number of deals, however many streams wait. A refusal that holds for
-one waiting step holds for the others of its size, and what is left is offered in a later entry.
+room. Each step is released as soon as it is there. That costs the nodes about what it costs when
+all fit.
 """
 
-from lab import KIB, Lab, declaration, expect, filled, open_bug, wait_until
+from lab import KIB, Lab, declaration, expect, filled, wait_until
 from lab.deep_backlogs import control_seconds
 
 MEMBERS = 1000
@@ -48,7 +36,6 @@ def cost_of_a_step(lab: Lab, name: str, memory: str) -> float:
     return cost
 
 
-@open_bug("each_waiting_stream_deals_all_memory_anew")
 def test_each_waiting_stream_deals_all_memory_anew(lab: Lab, trigger: bool) -> None:
     usual = cost_of_a_step(lab, "roomy", "768MiB")
     tight = cost_of_a_step(lab, "tight", "128MiB" if trigger else "768MiB")

@@ -1,19 +1,7 @@
-"""A node's whole process stays within `--memory`.
+"""A node's whole process stays within `--memory`, whatever its waiting calls have brought.
 
 Each of 1,000 readers gets its tile of 250 arrays, and then waits for the next step. They have one
-gateway, as they would on average with 3,000 readers on three nodes. Right: at most 64 MiB. Got: 75
-MiB, and 98 MiB if the arrays have five axes. 2,048 readers with 512 clients take all three nodes to
-65 to 69 MiB.
-
-Cause: an open carries the boxes of the reader's last get (wire::Open::expected, up to 256, from
-client/states/past_plans.cpp). node/gateway/gateway.cpp, Gateway::Open, keeps them, decoded, for as
-long as it waits: 36 KiB or more. But node/gateway/control_port.cpp, MostCalls, allows 2 KiB for a
-call, and Connection::Serve gives the request's room in the intake back as the wait begins. The sets
-`next_after` and `dropped` are kept and uncounted in the same way, and so are the boxes of a get
-that waits for its pin: 48 gets of 10,000 points took a node to 86 MiB while it had no quorum.
-
-Rule: what a waiting call keeps is counted by its size, and not by a guess for all calls. A hint
-that does not fit is dropped.
+gateway, as they would on average with 3,000 readers on three nodes.
 """
 
 import threading
@@ -22,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, expect, open_bug
+from lab import MIB, Lab, expect
 from lab.memory import peak_of
 
 READERS = 1000
@@ -30,7 +18,6 @@ ARRAYS = 250
 AXES = 3
 
 
-@open_bug("waiting_opens_keep_their_boxes")
 def test_waiting_opens_keep_their_boxes(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
