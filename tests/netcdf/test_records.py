@@ -239,3 +239,15 @@ def test_a_held_record_that_repeats_the_last_leg(client: sluice.Client) -> None:
     launch(mitgcm("[2]", "import ctypes; ctypes.CDLL(None).exit(0)"))
     launch(mitgcm("[2, 3]"))
     assert_joined(client, [1, 2, 3])
+
+
+def test_a_model_that_dies_after_a_short_close_may_be_tried_again(client: sluice.Client) -> None:
+    program = f"""
+    if os.fork() == 0:
+        with create() as f: write(f, 0, 1); write(f, 1, 2, "u")
+        crash()
+    os.wait()
+    {REOPEN.strip()}; write(f, 1, 2); f.close()
+    """
+    launch(model(program), exits=1)
+    assert series(client, "v") == [1, 2]

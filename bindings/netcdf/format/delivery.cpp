@@ -62,6 +62,10 @@ Status Deliver(Process& process, const Orphan& orphan) {
   Result<std::optional<Place>> place = Place::Of(process, path, Place::Access::kChange);
   if (!place) return Fail(place.error());
   const bool is_replaced = *place && (*place)->stub().id != orphan.path.filename();
+  if ((!*place || is_replaced) && orphan.state.launch == process.settings().launch) {
+    return Fail(Code::kConflict,
+                "that file has been moved, deleted or replaced. Leave it until the launch ends");
+  }
   if (is_gone || is_replaced) Discard(orphan);
   if (!*place || is_gone || is_replaced) return {};
   Result<std::optional<HeldRecord::Contents>> contents = ReadIfOrphan(orphan.path);
@@ -75,6 +79,12 @@ Status Deliver(Process& process, const Orphan& orphan) {
   return sent;
 }
 
+bool IsAnotherRunningLaunch(const Process& process, const std::string& launch) {
+  std::error_code error;
+  return launch != process.settings().launch &&
+         fs::exists(process.folder().path().parent_path() / ("launch-" + launch), error);
+}
+
 // Gives whether nothing has failed.
 Result<bool> DeliverAll(Process& process, bool has_succeeded) {
   const fs::path folder = HeldFolder(process.settings());
@@ -86,10 +96,12 @@ Result<bool> DeliverAll(Process& process, bool has_succeeded) {
     Result<std::optional<HeldRecord::Contents>> contents = ReadIfOrphan(entry.path());
     if (!contents) return Fail(contents.error());
     if (!*contents) continue;
-    // A restart may yet give records to a file that has none.
-    if ((*contents)->state.is_whole && !(*contents)->state.header.record_dimension &&
-        !has_succeeded)
+    // Its own launch, or a restart, may yet give records to a file that has none.
+    if (const HeldRecord::State& state = (*contents)->state;
+        state.is_whole && !state.header.record_dimension &&
+        (!has_succeeded || IsAnotherRunningLaunch(process, state.launch))) {
       continue;
+    }
     const Orphan& orphan =
         orphans.emplace_back(Orphan{entry.path(), std::move((*contents)->state)});
     std::size_t& most = most_variables[orphan.Group()];

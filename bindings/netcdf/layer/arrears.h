@@ -2,6 +2,7 @@
 // that a restart has discarded. A later launch must write them again, or they would become fill.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "layer/coverage.h"
@@ -35,6 +36,9 @@ struct Arrears {
   // The rewinds by hand since the last leg began, as of these debts. A further one lifts them. None
   // if the file had no stream yet.
   std::optional<std::uint64_t> rewinds{};
+  // The process that has closed it in good order, with a short last record.
+  std::string closed_on{};
+  std::int64_t closed_by = 0;
   bool is_blank = false;   // It is closed, and no record has ever been written to it.
   bool is_hollow = false;  // It is one step, and its skeleton has not even the fill values.
 };

@@ -168,8 +168,8 @@ void Channel::TellOfDoubts() const {
   if (!in_doubt_.empty()) {
     remark.weight = Remark::Weight::kFailure;
     remark.text = fmt::format(
-        "was closed as its program failed, so its unfinished records, from step {} on, were not "
-        "delivered",
+        "was closed by a process that did not then end with 0, so its unfinished records, from "
+        "step {} on, were not delivered. If they are so on purpose, give the rule complete = close",
         in_doubt_.front());
   }
   process_.Tell(remark);

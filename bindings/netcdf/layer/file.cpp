@@ -55,6 +55,7 @@ Status File::Resume() {
   const Stub& stub = place_.stub();
   arrears_ = Decode<Arrears>(place_.unsent()).value_or(Arrears());
   if (Status bound = stub.stream.empty() ? Status() : Bind(); !bound) return bound;
+  if (Status all = outlet_ != nullptr ? CheckNothingIsWithheld() : Status(); !all) return all;
   const std::optional<Outlet::Extent> extent =
       outlet_ != nullptr ? outlet_->extent() : std::nullopt;
   // Ranks of 0.6.0 did not note that they had kept the values of a file that is one step.

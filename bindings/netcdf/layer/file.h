@@ -129,6 +129,7 @@ class File {
   [[nodiscard]] Status HeedRewinds();
   [[nodiscard]] std::string AdviceToGiveUp() const;
   [[nodiscard]] std::optional<std::uint64_t> FirstLostRecord() const;
+  [[nodiscard]] Status CheckNothingIsWithheld() const;
   [[nodiscard]] Status CheckNoGap(std::uint64_t index);
   [[nodiscard]] Status CheckNothingIsBlanked(Record& record, Coverage coverage);
   [[nodiscard]] Arrears ArrearsAfterRewind() const;

@@ -1,7 +1,21 @@
 // How a File sees to it that values which were written never come back as fill.
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <csignal>
+
 #include "layer/file.h"
 
 namespace sluice::netcdf {
+namespace {
+
+std::string NameOfThisHost() {
+  utsname host{};
+  ::uname(&host);
+  return host.nodename;
+}
+
+}  // namespace
 
 // A note of 0.6.0 tells only whether its record was whole.
 NotedCoverage File::CoverageIn(const Note& note) {
@@ -29,6 +43,25 @@ Coverage File::CoverageOf(std::uint64_t index, Record& record) {
   for (std::size_t i = 0; i < spread.size(); ++i)
     coverage.parts[spread[i]] = std::move(portions[i]);
   return coverage;
+}
+
+// Only the process that closed such a record can deliver it, and to others the file looks shorter.
+Status File::CheckNothingIsWithheld() const {
+  if (arrears_.closed_by == 0 || (shares_ && shares_->team().rank() > 0)) return {};
+  // A script may start its model again, once that has died.
+  if (arrears_.closed_on == NameOfThisHost() &&
+      ::kill(static_cast<pid_t>(arrears_.closed_by), 0) != 0)
+    return {};
+  const Channel& channel = outlet_->channel();
+  const std::optional<Stamp>& stamp = place_.stub().stamp;
+  const Note* const last = stamp ? channel.notes().Find(stamp->step) : nullptr;
+  if (last == nullptr || !last->is_in_doubt || channel.has_doubts() || outlet_->was_rewound() ||
+      last->launch != place_.process().settings().launch) {
+    return {};
+  }
+  return Fail(Code::kIncomplete,
+              "its last record is unfinished, and waits for the process that closed it to end with "
+              "0. To deliver such a record at the close, give the rule complete = close");
 }
 
 // What the program may have written there is not known, unless this launch has seen to the file.
@@ -150,6 +183,9 @@ Status File::NoteArrears(Occasion occasion) {
     now.Pay(Arrears::kFixed, coverage);
     now.Add(Arrears::kFixed, std::move(coverage));
   }
+  const bool waits = !doubts_.debts.empty() && !may_be_failing_;
+  now.closed_on = waits ? NameOfThisHost() : "";
+  now.closed_by = waits ? ::getpid() : 0;
   now.rewinds.reset();
   if (outlet_ != nullptr && (!now.debts.empty() || now.outdated)) now.rewinds = RewindsByHand();
   return Agreed(NoteUnsent(now));
