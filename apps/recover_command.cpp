@@ -92,6 +92,11 @@ std::string Cost(const ClusterStatus& status) {
                     NameSteps(status, std::not_fn(is_lost)));
 }
 
+// Most voters had their logs, so the ledger has lost nothing.
+bool WasRefounded(const ClusterStatus& before, const ClusterStatus& after) {
+  return !before.has_quorum && after.has_quorum && after.founding == before.founding;
+}
+
 class Recover {
  public:
   void Define(CLI::App& app) {
@@ -164,7 +169,7 @@ class Recover {
         });
         return wire::ListNodesOf(connection_.cluster_file(), after).map([&] {
           Announce(before, after);
-          if (!before.nodes.empty()) fmt::print("{}", Cost(before));
+          if (!before.nodes.empty()) fmt::print("{}", Cost(WasRefounded(before, after) ? after : before));
         });
       });
     };
@@ -183,7 +188,8 @@ class Recover {
       fmt::print("Fewer than {} nodes are left, so add some: until then, calls may wait\n",
                  kMinNodes);
     }
-    if (before.has_quorum && (!gone_.empty() || before.loss_at_stake != LossAtStake::kNothing)) {
+    const bool ledger_is_whole = before.has_quorum || (!gone_.empty() && WasRefounded(before, after));
+    if (ledger_is_whole && (!gone_.empty() || before.loss_at_stake != LossAtStake::kNothing)) {
       fmt::print("Gets of what is gone report data_lost. Release those steps, or rewind to them\n");
       return;
     }

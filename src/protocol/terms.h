@@ -49,7 +49,9 @@ struct Named {
   std::optional<T> body{};
 };
 
-// A consumer's marks, which the rewind that ended `attempt` took. See core/streams/read_marks.h.
+// See core/streams/read_marks.h for these two.
+inline constexpr std::size_t kMostReadMarks = 4;
+// A consumer's marks, which the rewind that ended `attempt` took.
 struct DiscardedMarks {
   Attempt attempt = 0;
   std::vector<Step> steps{};

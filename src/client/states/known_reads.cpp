@@ -44,9 +44,10 @@ void KnownReads::Inherit(const std::vector<Step>& read,
                          std::optional<core::DiscardedMarks> discarded) {
   inherited_discarded_ = std::move(discarded);
   constexpr std::size_t kMostSeen = 16;  // The marks come first.
-  for (const Step step : read) {
-    Add(step);
-    inherited_end_ = std::max(inherited_end_, step + 1);
+  for (const Step step : read) Add(step);
+  // Fewer have pushed none out.
+  if (read.size() >= core::kMostReadMarks) {
+    inherited_end_ = std::max(inherited_end_, std::ranges::max(read) + 1);
   }
   seen_.assign(read.begin(), read.begin() + std::min<std::ptrdiff_t>(std::ssize(read), kMostSeen));
   seen_at_ = 0;

@@ -206,7 +206,6 @@ struct StreamNews {
 
 // The last few steps that a consumer has opened and released, oldest first.
 using ReadMarks = std::vector<Step>;
-constexpr std::size_t kMostReadMarks = 4;
 
 // rules/read_rules.cpp has its rules.
 struct Readers {

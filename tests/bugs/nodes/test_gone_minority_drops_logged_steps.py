@@ -33,7 +33,8 @@ def test_gone_minority_drops_logged_steps(lab: Lab, trigger: bool) -> None:
         advice = cluster.sluice("recover")
         print(advice.text)
         assert "--accept-loss --gone 2`" in advice.text
-        cluster.sluice("recover", "--accept-loss", "--gone", 2).must()
+        said = cluster.sluice("recover", "--accept-loss", "--gone", 2).must().text
+        expect("in doubt" not in said and "are lost too" not in said, said)
     else:
         cluster.start(2)
     cluster.await_status(lambda now: now["quorum"])
