@@ -15,3 +15,6 @@ named by `step.attempt`, as the manual advises, are safe.
 **Test.** `test_restarted_worker_misses_rewind`, which is expected to fail.
 
 **Cost.** None.
+
+**A second reader** found a way to pass this test: note which handles had released discarded steps, and tell one new worker for each that has not heard. It agreed that a new worker
+could then take the notice, and that the whole kind needs a worker's identity or its last attempt.

@@ -22,6 +22,7 @@ def test_unequal_racks_void_second_parity(lab: Lab, trigger: bool) -> None:
     )
     cluster.put(0, noise(MIB))
     if not status["protected"]:
+        assert trigger
         assert "add a host to a rack that has a single one" in status["host_exposure"]
         cluster.start(nodes, "--rack", RACKS[-1])
         nodes += 1
