@@ -12,3 +12,6 @@
 **Test.** `test_restarted_reader_is_fenced_by_rewind`.
 
 **Cost.** None.
+
+**The simulator** then fenced a lone reader in 4 of 1,100 seeds, such as 434. The news of a rewind names the lowest step that any later one has discarded, so the reader had forgotten
+a step before it heard of the rewind that set its mark aside. It now compares once, when it has heard of all, with everything that it had before any of them.

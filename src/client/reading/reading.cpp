@@ -75,7 +75,7 @@ void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
   // One rewind at a time, so that the caller hears of each.
   reader.heard.value().epoch = asked_in + 1;
   const Step first = error.step.value_or(0);
-  reader.reads.ForgetFrom(first, core::AttemptOf(asked_in));
+  reader.reads.ForgetFrom(first);
   reader.opened.erase(reader.opened.lower_bound(first), reader.opened.end());
   reader.incomplete.erase(reader.incomplete.lower_bound(first), reader.incomplete.end());
 }
@@ -333,8 +333,10 @@ Steps<void> Reading::Confirm(Tries& tries, ReaderState& reader) {
     if (outcome->epoch < taken.epoch) co_return Fail(core::Forgotten(reader.stream));
     reader.life = outcome->life;
   }
-  reader.reads.SeeDiscarded(WatchesMarks(reader) ? outcome->discarded_marks : std::nullopt,
-                            core::AttemptOf(outcome->epoch));
+  if (taken.epoch == outcome->epoch) {
+    reader.reads.SeeDiscarded(WatchesMarks(reader) ? outcome->discarded_marks : std::nullopt,
+                              core::AttemptOf(outcome->epoch));
+  }
   reader.confirmed = taken;
   std::erase(unconfirmed_, news);
   co_return Status();

@@ -15,11 +15,7 @@ bool KnownReads::Has(const Runs& runs, Step step) {
   return run != runs.end() && run->first <= step;
 }
 
-void KnownReads::NoteUnlessHad(const Runs& had, const std::vector<Step>& marks) {
-  for (const Step step : marks) {
-    if (!Has(had, step)) lacked_ = std::min(step, lacked_.value_or(step));
-  }
-}
+void KnownReads::NoteLacked(Step step) { lacked_ = std::min(step, lacked_.value_or(step)); }
 
 void KnownReads::Add(Step step) {
   if (Has(had_, step)) return;
@@ -34,15 +30,17 @@ void KnownReads::Add(Step step) {
 }
 
 void KnownReads::See(std::vector<Step> marks, LogIndex at) {
-  NoteUnlessHad(had_, marks);
+  for (const Step step : marks) {
+    if (!Has(had_, step)) NoteLacked(step);
+  }
   if (at < seen_at_) return;
   seen_ = std::move(marks);
   seen_at_ = at;
 }
 
 void KnownReads::Inherit(const std::vector<Step>& read,
-                         std::optional<core::DiscardedMarks> discarded) {
-  inherited_discarded_ = std::move(discarded);
+                         const std::optional<core::DiscardedMarks>& discarded) {
+  if (discarded) first_uncompared_ = discarded->attempt + 1;
   constexpr std::size_t kMostSeen = 16;  // The marks come first.
   for (const Step step : read) Add(step);
   // Fewer have pushed none out.
@@ -67,19 +65,21 @@ void KnownReads::Doubt(const std::vector<Step>& read, Step first) {
   }
 }
 
+// The news of one rewind names the lowest step that any later one has discarded. So the reader
+// cannot tell in which attempt it had a step, and goes by all that it had.
 void KnownReads::SeeDiscarded(const std::optional<core::DiscardedMarks>& marks,
                               core::Attempt present) {
-  // A salvage may bring back still earlier ones.
-  const bool is_inherited =
-      marks && inherited_discarded_ && marks->attempt <= inherited_discarded_->attempt;
-  if (marks && !is_inherited && had_before_rewinds_.contains(marks->attempt)) {
-    NoteUnlessHad(had_before_rewinds_.at(marks->attempt), marks->steps);
+  const std::vector<Runs> had = std::exchange(had_before_rewinds_, {});
+  const core::Attempt first = std::exchange(first_uncompared_, present);
+  if (!marks || marks->attempt < first || had.empty()) return;
+  for (const Step step : marks->steps) {
+    if (std::ranges::none_of(had, [step](const Runs& runs) { return Has(runs, step); }))
+      NoteLacked(step);
   }
-  had_before_rewinds_.erase(had_before_rewinds_.begin(), had_before_rewinds_.lower_bound(present));
 }
 
-void KnownReads::ForgetFrom(Step first, core::Attempt ended) {
-  had_before_rewinds_.emplace(ended, had_);
+void KnownReads::ForgetFrom(Step first) {
+  had_before_rewinds_.push_back(had_);
   inherited_end_ = std::min(inherited_end_, first);
   std::erase_if(had_, [first](const auto& run) { return run.first >= first; });
   if (!had_.empty()) had_.back().second = std::min(had_.back().second, first - 1);

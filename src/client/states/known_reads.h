@@ -1,7 +1,6 @@
 // What a reader can account for of its consumer's reads. See core/streams/read_marks.h.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -20,15 +19,14 @@ class KnownReads {
   void See(std::vector<Step> marks, LogIndex at);
   // What earlier readers have read, with the marks first. The ledger's entries may be numbered
   // anew.
-  void Inherit(const std::vector<Step>& read, std::optional<core::DiscardedMarks> discarded);
+  void Inherit(const std::vector<Step>& read, const std::optional<core::DiscardedMarks>& discarded);
   // A salvage numbers them anew, and may bring back marks that had gone. These take those of
   // earlier readers for known, and those of steps that are in doubt. All others are compared as
   // before.
   void GoOnAfterSalvage(const std::vector<Step>& read);
   void Doubt(const std::vector<Step>& read, Step first);
-  // For the rewind that has ended that attempt.
-  void ForgetFrom(Step first, core::Attempt ended);
-  // What the rewinds before the `present` attempt have set aside.
+  void ForgetFrom(Step first);
+  // Once the reader has heard of all rewinds up to the `present` attempt: what those have set aside.
   void SeeDiscarded(const std::optional<core::DiscardedMarks>& marks, core::Attempt present);
 
   [[nodiscard]] const std::vector<Step>& seen() const { return seen_; }
@@ -40,12 +38,12 @@ class KnownReads {
   using Runs = std::vector<std::pair<Step, Step>>;
 
   [[nodiscard]] static bool Has(const Runs& runs, Step step);
-  void NoteUnlessHad(const Runs& had, const std::vector<Step>& marks);
+  void NoteLacked(Step step);
 
   Runs had_;
-  std::map<core::Attempt, Runs> had_before_rewinds_;  // Until SeeDiscarded.
+  std::vector<Runs> had_before_rewinds_;  // Until SeeDiscarded.
   Step inherited_end_ = 0;
-  std::optional<core::DiscardedMarks> inherited_discarded_;
+  core::Attempt first_uncompared_ = 0;  // Of the attempts whose marks were set aside.
   std::vector<Step> seen_;
   LogIndex seen_at_ = 0;
   std::optional<Step> lacked_;
