@@ -169,7 +169,8 @@ class Recover {
         });
         return wire::ListNodesOf(connection_.cluster_file(), after).map([&] {
           Announce(before, after);
-          if (!before.nodes.empty()) fmt::print("{}", Cost(WasRefounded(before, after) ? after : before));
+          if (!before.nodes.empty())
+            fmt::print("{}", Cost(WasRefounded(before, after) ? after : before));
         });
       });
     };
@@ -188,7 +189,8 @@ class Recover {
       fmt::print("Fewer than {} nodes are left, so add some: until then, calls may wait\n",
                  kMinNodes);
     }
-    const bool ledger_is_whole = before.has_quorum || (!gone_.empty() && WasRefounded(before, after));
+    const bool ledger_is_whole =
+        before.has_quorum || (!gone_.empty() && WasRefounded(before, after));
     if (ledger_is_whole && (!gone_.empty() || before.loss_at_stake != LossAtStake::kNothing)) {
       fmt::print("Gets of what is gone report data_lost. Release those steps, or rewind to them\n");
       return;

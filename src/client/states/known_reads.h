@@ -26,7 +26,8 @@ class KnownReads {
   void GoOnAfterSalvage(const std::vector<Step>& read);
   void Doubt(const std::vector<Step>& read, Step first);
   void ForgetFrom(Step first);
-  // Once the reader has heard of all rewinds up to the `present` attempt: what those have set aside.
+  // Once the reader has heard of all rewinds up to the `present` attempt: what those have set
+  // aside.
   void SeeDiscarded(const std::optional<core::DiscardedMarks>& marks, core::Attempt present);
 
   [[nodiscard]] const std::vector<Step>& seen() const { return seen_; }
