@@ -42,6 +42,24 @@ class Membership:
     accounted_to: int
     opened: dict[int, list[int]] = field(default_factory=dict)  # with the skips told of
     skipped: set[int] = field(default_factory=set)
+    # Rank 0 opens first and releases last. The others each open and release in between.
+    at_work_on: int | None = None
+    is_another_ranks_turn: bool = False
+    deserted: set[int] = field(default_factory=set)  # Open when it died, or subscribed again.
+
+    def note_progress(self, call: Call) -> None:
+        if call.op == "subscribe" and self.at_work_on is not None:
+            self.deserted.add(self.at_work_on)
+            self.at_work_on = None
+        elif call.op == "next" and call.ok:
+            self.at_work_on, self.is_another_ranks_turn = call.step, False
+            self.deserted -= {call.step}
+        elif call.op == "open" and call.ok:
+            self.is_another_ranks_turn = True
+        elif call.op == "release" and call.ok:
+            if not self.is_another_ranks_turn:
+                self.at_work_on = None
+            self.is_another_ranks_turn = False
 
 
 class Group:
@@ -52,6 +70,8 @@ class Group:
         self._done: set[int] = set()
 
     def follow(self, call: Call) -> Iterator[str]:
+        if self._now:
+            self._now.note_progress(call)
         if call.op == "unsubscribe":
             self._now = None
             if call.ok:
@@ -71,7 +91,8 @@ class Group:
     def _judge(self, now: Membership, call: Call) -> Iterator[str]:
         step, skipped = call.step, call.details["skipped"]
         for each in skipped:
-            if not now.terms["may_skip"] or not self._wants(now, each) or each in now.opened:
+            is_kept = each in now.opened and each not in now.deserted
+            if not now.terms["may_skip"] or not self._wants(now, each) or is_kept:
                 yield f"naming step {each}, which was not one to be skipped"
         now.skipped.update(skipped)
         self._done.update(skipped)

@@ -66,6 +66,13 @@ class SubscriberTest(unittest.TestCase):
         self.calls["end"]["skipped"] = [8, 10]
         self.assert_found("naming step 8")
 
+    def test_only_a_step_that_was_left_open_may_be_skipped(self) -> None:
+        self.calls["end"]["skipped"] = [8, 10]
+        self.history.call("again", "c0", "subscribe", 15, every=2, arrays=["a"], may_skip=True)
+        self.assert_found("")
+        self.history.call("last release", "c0", "release", 13, step=8)
+        self.assert_found("naming step 8")
+
     def test_ranks_are_told_differently(self) -> None:
         self.calls["open 8"]["skipped"] = []
         self.assert_found("other skips")
