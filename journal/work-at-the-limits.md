@@ -9,12 +9,13 @@ The figures are from the tests in tests/bugs/limits, on loopback, on a shared ma
 | Case | Before | After |
 |---|---|---|
 | A step of 512 readers behind another group's 10,000 steps, and with no backlog | 68.5 s and 1.6 s | 1.0 s and 1.1 s |
-| A step of each of 1,000 streams that take turns, and that all fit | 10.4 s and 1.3 s | 4.3 s and 1.8 s |
+| A step of each of 1,000 streams that take turns, and that all fit | 10.4 s and 1.3 s | 3.6 s and 1.5 s, and 4.3 s and 1.8 s |
 | The idle leader behind 24,000 steps, and the other nodes, in cores | 0.52 and 0.03 | 0.07 and 0.03 |
 | 128 calls of `sluice wait` behind 20,000 steps, on nodes of 192 MiB | 238 to 612 MiB; 29 to 65 succeed | 166 MiB; all succeed |
 | 1,000 waiting readers of 250 arrays, on a node of 64 MiB | 75 MiB | 51 MiB |
 
-The last two "before" figures are the tester's.
+The last two "before" figures are the tester's. Streams that take turns still cost 2.5 times as much, where the aim is 2.
+What is left has not been profiled.
 
 ## Finding the next step
 
