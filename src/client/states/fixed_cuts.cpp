@@ -30,14 +30,15 @@ class ListMatcher {
         own_is_left_(call.has_own) {
     if (listed_.fixed) foreign_ = *listed_.fixed;
     for (const std::uint64_t layout : holds.layouts) foreign_.erase(layout);
-    for (const Portion& portion : call.part) {
-      if (call.seals || portion.gift == call.gift) left_.push_back(&portion);
-    }
+    for (const Portion& portion : call.part) left_.push_back(&portion);
   }
 
   std::optional<CutPlan> Plan() && {
     MatchOwn();
-    std::erase_if(left_, [&](const Portion* portion) { return MatchAlone(*portion); });
+    // Any call repeats those that it can, since a new run may add nothing until it has.
+    std::erase_if(left_, [&](const Portion* portion) {
+      return MatchAlone(*portion) || (!call_.seals && portion->gift != call_.gift);
+    });
     FixedGroup rest;
     bool rest_was_given = false;
     for (const Portion* portion : left_) {
