@@ -113,7 +113,7 @@ class Put {
   }
 
   Status Run() {
-    if (more_to_come_ && client::RunNameOfProcess(options_.run).unnamed) {
+    if (more_to_come_ && client::RunNameOf(options_.run, {}).unnamed) {
       return Fail(
           Code::kInvalidArgument,
           "stream {} step {} needs a run's name, since another command is to seal it. Start "

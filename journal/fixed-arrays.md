@@ -75,6 +75,8 @@ each grant tells the writer so, and the 4.5 MB above are not paid in every step.
 
 ## Repeats that are cut otherwise
 
+This is how 0.6.0 did it. [Other rules](fixed-parts.md) have replaced it.
+
 A writer is given its grid in its first step, and brings it in the seals of the others. So a restarted rank cut its first step differently from the rank before it, and got `conflict`.
 
 | Option | Verdict |

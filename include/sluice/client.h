@@ -105,7 +105,7 @@ class SLUICE_API Draft {
 
 struct WriterOptions {
   // Names this copy of the model, alike on all its ranks and on one that is restarted. Empty:
-  // $SLUICE_RUN, which `sluice run` sets. With neither, this process must fill its steps alone.
+  // $SLUICE_RUN, which `sluice run` sets. With neither, this client must fill its steps alone.
   std::string run{};
   // The number of the stream's very first step, also in a model that restarts from a later one.
   // After a loss past the parity, it tells a new stream from one whose beginning is gone.

@@ -1,6 +1,6 @@
 # own_waiting_put_hides_hung_rank
 
-**Open in part.** **Found by** a model, testing the fixes of fill timeouts.
+[The rest](waiting_put_hides_rank_before_any_seal.md) was fixed later. **Found by** a model, testing the fixes of fill timeouts.
 
 **How it showed.** A rank hung within a step, while a non-blocking put of its own waited in a full stream. Readers got only `not_yet`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It stops the others' clocks only once its program has waited for that writer, or polled the put.
 
-**Cost.** A program that polls once, and then waits for a hung rank, still hides it. A hung rank's [own waiting put](own_waiting_put_hides_hung_rank.md) needed another rule.
+**Cost.** A program that polls once, and then waits for a hung rank, [still hid it](polled_put_hides_hung_rank.md). A hung rank's [own waiting put](own_waiting_put_hides_hung_rank.md) needed another rule.
 
 **Tests.** `test_unawaited_put_hides_hung_rank`.

@@ -145,7 +145,7 @@ Writer ArchiveCalls::WriterWithoutLease(const std::string& stream, core::Epoch e
 
 Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank participant,
                                               const WriterOptions& options, Timeout timeout) const {
-  const WriterTerms terms{RunNameOfProcess(options.run), options.first_step};
+  const WriterTerms terms{RunNameOf(options.run, driver_->lone_name()), options.first_step};
   const auto open = [&](Session& session, Tries& tries) {
     return session.OpenWithoutLease(tries, stream, participant, terms);
   };

@@ -56,7 +56,7 @@ Pending<void> StartPut(const std::shared_ptr<WriterHandle>& writer, Mode mode, S
 Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode,
                                 std::string_view stream, Rank participant,
                                 const WriterOptions& options, Timeout timeout) {
-  const WriterTerms terms{RunNameOfProcess(options.run), options.first_step,
+  const WriterTerms terms{RunNameOf(options.run, driver->lone_name()), options.first_step,
                           static_cast<std::uint32_t>(getpid())};
   return Call<Writer>::Start(
       nullptr, driver, mode, timeout,

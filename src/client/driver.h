@@ -12,6 +12,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "client/run_names.h"
 #include "client/session.h"
 #include "client/subscribed_ranks.h"
 #include "io/event_loop.h"
@@ -119,6 +120,8 @@ class Driver {
 
   [[nodiscard]] const std::string& cluster_file() const { return cluster_file_; }
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
+  // The name of the run that its unnamed writers are.
+  [[nodiscard]] const std::string& lone_name() const { return lone_name_; }
   [[nodiscard]] SubscribedRanks& subscribed_ranks() { return subscribed_ranks_; }
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false. The wait also
@@ -180,6 +183,7 @@ class Driver {
   std::function<bool()> interrupted_;
   int pid_;
   std::string cluster_id_;
+  std::string lone_name_ = DrawLoneName();
   SubscribedRanks subscribed_ranks_;
 
   std::mutex mutex_;

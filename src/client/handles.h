@@ -139,7 +139,7 @@ class Call {
   // Unlike Done, it is no sign that the program waits.
   static bool HasEnded(const Pending<T>& pending) { return pending.call_->slot_->done; }
   bool Done() {
-    NoteAwaited();
+    NotePolled();
     return driver_->Done(*slot_) || (hooks_.ends_if_awaited && hooks_.ends_if_awaited());
   }
   Result<T> Wait() {
@@ -159,10 +159,8 @@ class Call {
     if (!hooks_.buffer) return Wait();
     hooks_.buffer->NoteAwaited();
     const std::atomic<bool>& copied = hooks_.buffer->copied();
-    const bool was_awaited = hooks_.notice->awaited.exchange(true);
-    if (!driver_->Wait(slot_, copied) || !copied) return Show();
-    hooks_.notice->awaited = was_awaited;
-    return {};
+    const Waiter waiter(hooks_.notice.get());
+    return driver_->Wait(slot_, copied) && copied ? Status() : Show();
   }
   Status Retry(Timeout timeout) requires std::is_void_v<T> {
     const bool interrupted = !AwaitEnd();
@@ -176,14 +174,30 @@ class Call {
   }
 
  private:
-  void NoteAwaited() {
-    if (!hooks_.notice || hooks_.notice->awaited) return;
-    hooks_.notice->awaited = true;
-    if (hooks_.notice->of_bundle) hooks_.notice->of_bundle->awaited = true;
+  // For as long as the program waits for a put that does not block.
+  class Waiter {
+   public:
+    explicit Waiter(UnsavedPuts::Notice* notice) : notice_(notice) { Count(1); }
+    Waiter(const Waiter&) = delete;
+    Waiter& operator=(const Waiter&) = delete;
+    ~Waiter() { Count(-1); }
+
+   private:
+    void Count(int more) const {
+      for (auto* each = notice_; each != nullptr; each = each->of_bundle.get())
+        each->waiters += more;
+    }
+
+    UnsavedPuts::Notice* notice_;
+  };
+
+  void NotePolled() {
+    for (auto* each = hooks_.notice.get(); each != nullptr; each = each->of_bundle.get())
+      each->polled.store(true, std::memory_order_relaxed);
   }
   // False if interrupted.
   bool AwaitEnd() {
-    NoteAwaited();
+    const Waiter waiter(slot_->done ? nullptr : hooks_.notice.get());
     if (hooks_.buffer) hooks_.buffer->NoteAwaited();
     if (hooks_.on_wait) hooks_.on_wait();
     const bool ended = driver_->Wait(slot_);

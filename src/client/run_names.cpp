@@ -1,7 +1,6 @@
 #include "client/run_names.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <random>
 
@@ -20,13 +19,15 @@ std::uint64_t DrawNumber() {
 
 std::string DrawRunName() { return fmt::format("run-{:016x}", DrawNumber()); }
 
-// A child of fork() is another process. The name is short enough to take no block of the ledger's.
-core::RunName client::RunNameOfProcess(const std::string& given) {
-  static const std::uint64_t drawn = DrawNumber();
+// It is short enough to take no block of the ledger's.
+std::string client::DrawLoneName() {
   constexpr std::uint64_t kNames = std::uint64_t{1} << 40;
+  return fmt::format("lone-{:010x}", DrawNumber() % kNames);
+}
+
+core::RunName client::RunNameOf(const std::string& given, const std::string& lone) {
   const std::string name = given.empty() ? RunNameInEnvironment() : given;
-  if (!name.empty()) return {name};
-  return {fmt::format("lone-{:010x}", (drawn + ::getpid()) % kNames), true};
+  return name.empty() ? core::RunName{lone, /*unnamed=*/true} : core::RunName{name};
 }
 
 }  // namespace sluice

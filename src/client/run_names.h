@@ -7,7 +7,10 @@
 
 namespace sluice::client {
 
-// `given`, or else the environment's, or else one that only this process has.
-[[nodiscard]] core::RunName RunNameOfProcess(const std::string& given);
+// For a client's writers that are given no name.
+[[nodiscard]] std::string DrawLoneName();
+
+// `given`, or else the environment's, or else the client's `lone` one.
+[[nodiscard]] core::RunName RunNameOf(const std::string& given, const std::string& lone);
 
 }  // namespace sluice::client

@@ -11,9 +11,10 @@ struct HoldUp {
   Timeout window{};  // In so much time up to now,
   Timeout held{};    // puts to other streams have held the writer up for so long.
   bool goes_on = false;
-  Timeout paused{};    // Since a refusal. That time counts as held up if the put is tried again.
-  bool blocks = true;  // Its program waits for such a put, so other ranks may wait for it in turn.
-  bool unattended = false;  // Its program has neither waited for any call, nor polled one.
+  Timeout paused{};  // Since a refusal. That time counts as held up if the put is tried again.
+  // Since its program last waited for such a put or polled it. Other ranks may wait for it in turn.
+  Timeout unawaited{};
+  Timeout unattended{};  // The same for any call. It is 0 if that was since the last report.
 };
 
 }  // namespace sluice::wire

@@ -21,8 +21,8 @@ class UnsavedPuts {
   // A non-blocking put shares this with the handle through which its caller takes the result.
   struct Notice {
     std::uint64_t first_put_after = UINT64_MAX;  // Its caller saw that it was refused for good.
-    std::atomic<bool> awaited =
-        false;  // Its caller has waited for it, or asked whether it is done.
+    std::atomic<int> waiters = 0;
+    std::atomic<bool> polled = false;  // Since the loop last looked.
     std::shared_ptr<Notice> of_bundle{};
     // Its caller may see the draft's refusal instead, after which a later draft may seal.
     std::shared_ptr<Notice> of_draft{};

@@ -73,15 +73,15 @@ std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
   }
   std::vector<Edge> edges = std::exchange(edges_, {});
   const std::map<std::string_view, Instant> pauses = Pauses();
-  const bool blocked = std::exchange(blocked_, false);
-  const bool attended = program_waits_.exchange(false) || blocked;
+  const Instant now = loop_.Now();
+  if (std::exchange(blocked_, false)) blocked_at_ = attended_at_ = now;
+  if (program_waits_.exchange(false)) attended_at_ = now;
   if (edges.empty() && pauses.empty()) return {};
   std::ranges::stable_sort(edges, {}, &Edge::at);
 
   Duration by_any{};
   std::map<std::string_view, Duration> by_only;
   std::map<std::string_view, int> holding;
-  const Instant now = loop_.Now();
   const Instant first = edges.empty() ? now : edges.front().at;
   Instant last = first;
   for (const auto& [at, begins, writer] : edges) {
@@ -105,8 +105,12 @@ std::vector<wire::HoldUp> Attendance::TakeHoldUps() {
       if (pausing && stream != writer->stream)
         paused = std::max(paused, std::chrono::floor<Timeout>(now - since));
     }
+    const auto since = [&](std::optional<Instant> then) {
+      if (pausing) return Timeout();
+      return then ? std::chrono::ceil<Timeout>(now - *then) : kForever;
+    };
     hold_ups.push_back({token, writer->last, window, held, goes_on || pausing, paused,
-                        blocked || pausing, !attended && !pausing});
+                        since(blocked_at_), since(attended_at_)});
   }
   return hold_ups;
 }
@@ -118,7 +122,7 @@ bool Attendance::Note(const Running& call) {
   writer.lowest = std::min(writer.lowest.value_or(call.step), call.step);
   const Instant now = loop_.Now();
   if (!call.refused && now - call.since < kHeldUpAfter) return false;
-  blocked_ = blocked_ || writer.is_awaited();
+  blocked_ = writer.is_awaited() || blocked_;
   edges_.insert(edges_.end(), {{call.since, true, call.writer}, {now, false, call.writer}});
   return true;
 }

@@ -4,7 +4,8 @@
 // A writer that has been in a put since the last ping starts its fill timeout again, for that step
 // and later ones. While a put is held up, the clocks of the session's writers of other streams
 // stand still, from the step that each put last. A rank that has passed over a step stays late for
-// it. A pause between a refusal and the next try counts as held up too.
+// it. A pause between a refusal and the next try counts as held up too. But a put that does
+// not block excuses nobody once its program has neither waited nor polled for a fill timeout.
 #pragma once
 
 #include <atomic>
@@ -83,6 +84,8 @@ class Attendance {
   std::vector<Edge> edges_;                  // Since the last ping.
   bool blocked_ = false;                     // The program has waited for one of those puts,
   std::atomic<bool> program_waits_ = false;  // or for any call.
+  std::optional<Instant> blocked_at_;        // The last pings that found so.
+  std::optional<Instant> attended_at_;
 };
 
 }  // namespace sluice::client

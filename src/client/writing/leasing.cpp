@@ -78,7 +78,7 @@ Steps<WriterPtr> Writing::OpenWriter(Tries& tries, std::string stream, Rank part
   writer->life = look.life;
   attendance_.Add(writer->token, stream, [held = std::weak_ptr(writer)] {
     const WriterPtr state = held.lock();
-    return state && IsAwaited(*state);
+    return state && TakeAwaited(*state);
   });
   writers_[writer->token] = writer;
   co_return writer;

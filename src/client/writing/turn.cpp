@@ -87,10 +87,14 @@ void Turn::PassWhenItMay() {
   loop_.Post([wake = place_->wake] { wake(true); });
 }
 
-bool IsAwaited(const WriterState& writer) {
-  return std::ranges::any_of(writer.queue, [](const Queued& call) {
-    return call.put == nullptr || !call.put->notice || call.put->notice->awaited;
-  });
+bool TakeAwaited(const WriterState& writer) {
+  bool is_awaited = false;
+  for (const Queued& call : writer.queue) {
+    UnsavedPuts::Notice* const notice = call.put != nullptr ? call.put->notice.get() : nullptr;
+    if (notice == nullptr || notice->polled.exchange(false) || notice->waiters > 0)
+      is_awaited = true;
+  }
+  return is_awaited;
 }
 
 }  // namespace sluice::client

@@ -46,7 +46,7 @@ struct QueuedBundle {
   std::optional<Turn> turn{};
 };
 
-// Whether the program waits for any of the writer's calls, or has asked after one.
-[[nodiscard]] bool IsAwaited(const WriterState& writer);
+// Whether the program waits for any of the writer's calls, or has asked after one since last time.
+[[nodiscard]] bool TakeAwaited(const WriterState& writer);
 
 }  // namespace sluice::client

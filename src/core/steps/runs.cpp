@@ -20,7 +20,7 @@ namespace {
 
 // For another process of the run to open a rank, or another script to put it.
 constexpr Timeout kPatienceForProcess = 5s;
-// For another thread of an unnamed process to open one.
+// For another thread of an unnamed client to open one.
 constexpr Timeout kPatienceForThread = 1s;
 
 // Of Writers::fenced, for one rank. The earliest are kept, and the latest.
@@ -103,7 +103,8 @@ bool IsOneProcess(const WriterLease& one, const WriterLease& other) {
 Objection NeedsName(const StagedStep& staged, const std::string& why, Timeout patience = {}) {
   std::string message = fmt::format(
       "{} needs a run's name, since {}. Start the whole launch, or the script that makes these "
-      "puts, with `sluice run -- COMMAND`",
+      "puts, with `sluice run -- COMMAND`. A program that fills a step through several clients "
+      "must give all their writers the same option `run`",
       staged.Name(), why);
   if (!IsUntouched(staged)) message += ". " + HowToGoOn(staged);
   return {{Code::kInvalidArgument, std::move(message)}, patience};
@@ -171,7 +172,7 @@ std::optional<Objection> ObjectionToHeir(const Stream& stream, const StagedStep&
 std::optional<Objection> ObjectionToNewcomer(const State& state, const Stream& stream,
                                              const StagedStep& staged, const Putter& putter) {
   if (putter.unnamed && !HasOpenedEveryPart(stream, staged, putter)) {
-    return NeedsName(staged, "another process has put a part of it", kPatienceForThread);
+    return NeedsName(staged, "another process or client has put a part of it", kPatienceForThread);
   }
   if (MayInherit(staged, putter)) return ObjectionToHeir(stream, staged);
   const bool may_mix = HasAllButShared(staged, putter.run) ||

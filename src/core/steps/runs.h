@@ -1,4 +1,4 @@
-// A step has one run. Names say which, and a process that was given none is a run by itself.
+// A step has one run. Names say which, and a client that was given none is a run by itself.
 //
 // A run adds to another's step once it has repeated all of that, so that
 // whoever is refused leaves the step as its own run can finish it. Until then:
@@ -17,7 +17,7 @@
 // Scripts take no ranks, so those of one launch may have begun later steps before one is refused.
 // That one is told a joint name, which stands for each of its runs in the steps that they began.
 //
-// An unnamed process fills its steps alone. It inherits another's, with no repeat, if it has opened
+// An unnamed client fills its steps alone. It inherits another's, with no repeat, if it has opened
 // all the ranks that have parts there, and that one is dead. The proof is that a fenced writer's
 // lease lapses before it is told of the fence. A renewal proves nothing, since it may have been on
 // its way.

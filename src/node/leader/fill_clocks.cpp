@@ -213,6 +213,10 @@ std::optional<Duration> FillClocks::PutAt(const core::Stream& stream,
 void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const {
   fill.of_all.since = fill.of_attended.since = fill.of_held.since = std::nullopt;
   if (hold_ups_.empty()) return;
+  // A program that has not asked for so long may be the one that hangs, or be waiting for that.
+  const auto is_recent = [&](Timeout since) {
+    return since != kForever && since <= staged.declaration().fill_timeout;
+  };
   const core::Leases& leases = state_.streams.at(staged.stream).writers.leases;
   leases.ForEachAttached([&](Rank rank, const core::Leases::Entry& writer, SessionId session) {
     const auto found = staged.sealed.Lacks(rank) ? hold_ups_.find(writer.token) : hold_ups_.end();
@@ -220,10 +224,11 @@ void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const
     for (const auto& [report, heard_at] : found->second) {
       if (report.step > staged.step || heard_at < fill.credited_at) continue;
       fill.held.insert(rank);
-      if (!report.unattended)
+      if (report.unattended == Timeout())
         fill.of_attended.standstill.Note(heard_at - report.window, heard_at, report.held);
-      fill.of_held.standstill.Note(heard_at - report.window, heard_at, report.held);
-      if (report.blocks)
+      if (is_recent(report.unattended))
+        fill.of_held.standstill.Note(heard_at - report.window, heard_at, report.held);
+      if (is_recent(report.unawaited))
         fill.of_all.standstill.Note(heard_at - report.window, heard_at, report.held);
     }
     const auto& [last, heard_at] = found->second.back();
@@ -233,10 +238,11 @@ void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const
     if ((word ? word->at : now_) - heard_at >= Timeouts(state_).suspect) return;
     fill.held.insert(rank);
     const Duration since = heard_at - last.paused;
-    fill.of_held.since = std::min(fill.of_held.since.value_or(since), since);
-    if (!last.unattended)
+    if (is_recent(last.unattended))
+      fill.of_held.since = std::min(fill.of_held.since.value_or(since), since);
+    if (last.unattended == Timeout())
       fill.of_attended.since = std::min(fill.of_attended.since.value_or(since), since);
-    if (last.blocks) fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
+    if (is_recent(last.unawaited)) fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
   });
   fill.credited_at = now_;
 }

@@ -96,7 +96,8 @@ class FillClocks {
     Waits of_all{};  // Those that block their programs.
     // For the ranks in `held`, also those whose programs wait for another call,
     Waits of_attended{};
-    Waits of_held{};  // and until such a rank has begun the step, or another has sealed it, any.
+    // and until such a rank has begun the step, or another has sealed it, those that lately have.
+    Waits of_held{};
     std::set<Rank> held{};
     Duration credited_at = Duration::min();  // That has the hold-ups that were heard before.
   };

@@ -1,13 +1,4 @@
-"""A draft whose adds each bring the same shared coordinate takes minutes, or gets `unavailable`.
-
-Cause: `Choose` in src/client/writing/batching.cpp bounds a batch by its boxes' bytes, but each
-member also carries its shared values. So the commit passes the limit on requests, after its bytes
-were stored. The batch is disowned, its leader goes alone, and the success doubles `batch_bytes`, so
-the next leader does the same. Each disowning is a fence, every few of which void all puts that are
-under way to the step, also other ranks'. The call's pause between tries grows to 0.5 s.
-
-Rule: a batch is bounded by the size of its request, and sends each shared value once.
-"""
+"""Many adds that each bring the same shared coordinate are saved promptly."""
 
 import numpy as np
 

@@ -1,14 +1,5 @@
-"""A seal gets `cancelled` for ever, though every put that had failed has been repeated with
-success.
-
-It takes a started put that is cancelled just as its batch is answered. About one cancel in a
-thousand does that, so the program tries many steps.
-
-Cause: `Convoy::Disband` in src/client/convoy.cpp gives all riders success if a batch has saved
-their bundle. But only `Writing::PutBundle` clears their notes of earlier failures, after it has
-been woken, and the cancel has ended it before that.
-
-Rule: whoever marks a put as saved also clears its notes, as in `NoteOutcomes`.
+"""A seal succeeds once every failed put has been repeated, even if a call beside those was
+cancelled.
 """
 
 from pathlib import Path

@@ -1,13 +1,4 @@
-"""A model's last put is refused for its size, and readers then get a clean end without that step.
-
-The sole writer goes on after the error, as one that only warns of output errors does, and closes.
-
-Cause: `ArrangePut` in src/client/writing/contents.cpp calls `CheckBytes` before `Writing::Begin`
-has declared the step, and `Writer::Close` remembers no refusal.
-
-Rule: what readers hear must not depend on where a put is refused. A close after a put that was
-refused, and never made good, leaves that step declared and unsealed.
-"""
+"""Readers get no clean end if a writer's last step failed, wherever its put was refused."""
 
 import sluice
 from lab import Lab, declaration, error_of, expect, filled

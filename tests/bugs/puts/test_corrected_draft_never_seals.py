@@ -1,12 +1,4 @@
-"""After a draft was refused for good, a new one with the right boxes gets `cancelled` for ever.
-
-Cause: src/client/draft_calls.cpp keeps a buffered add's call in `background`, so its `Notice` is
-never marked as seen, though the draft has given its error. `DraftState::NoteUnsavedIn` likewise
-notes the adds that were held behind a refused one with a `Notice` that nobody can mark.
-
-Rule: once a draft has given its caller a refusal for good, that counts as seen for all its adds, at
-least for the seal of a later draft.
-"""
+"""After a draft was refused, a new one with the right boxes seals."""
 
 import numpy as np
 import pytest

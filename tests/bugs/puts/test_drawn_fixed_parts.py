@@ -120,13 +120,14 @@ class History:
             for call, seal in zip(calls, seals, strict=False):
                 self.persist(step, partial(writer.put, step, call, layout, seal=seal))
             return None
-        started = [
-            writer.start_put(step, call, layout, seal=seal, buffer=draw.choice([None, 1000]))
-            for call, seal in zip(calls, seals, strict=False)
-        ]
+        started = []
+        for call, seal in zip(calls, seals, strict=False):
+            buffer = draw.choice([None, 1000])
+            started.append(writer.start_put(step, call, layout, seal=seal, buffer=buffer))
+            if step in self.aborted:  # Or the next call would only raise this one's error.
+                assert error_of(started.pop().wait)
         for put in started:
-            error = error_of(put.wait)
-            assert error is None or step in self.aborted, error
+            put.wait()
         return None
 
     def be_refused(self, step: int, rank: int) -> None:

@@ -1,10 +1,4 @@
-"""An early put does not give its arrays back while it has no room, if it follows a fixed array's.
-
-Cause: `MustLoadInTurn` in src/client/writing/fixed_order.cpp makes a seal wait for its turn before
-it copies anything, if a started put of a new writer's fixed arrays is ahead of it.
-
-Rule: the caller's own pieces are copied at once, apart from those that the writer may add.
-"""
+"""A buffered put gives its arrays back while it has no room, also behind a put of fixed arrays."""
 
 import numpy as np
 

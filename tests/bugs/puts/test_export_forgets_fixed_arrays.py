@@ -1,19 +1,4 @@
-"""A new writer that omits a fixed array, or gives it other values without a rewind, gets
-`conflict`; and an export saves a stream's state.
-
-A job ends with every step released, is exported, and is imported into the next job's cluster with
-`--keep-open`. The next leg's writer leaves the grid out, as a model does that only appends. Its
-seal should get `conflict`, as it does in the old cluster, and in the new one if one step was still
-unread. Instead the put succeeds, and readers get NaN for the whole grid in all of that leg's steps.
-Other values are accepted too, with no rewind to tell readers that have cached the grid. So whether
-the guard holds depends on whether the analysis had caught up when the job ended.
-
-Cause: `CopyPortable` (src/core/streams/portable.cpp) leaves `Stream::fixed` out of the record.
-`FixedAfter` (src/core/steps/fixed_arrays.cpp) learns it again only from an imported step that is
-the stream's last.
-
-Rule: whatever binds a stream's next step belongs in its portable record, and does not hang on a
-step being left.
+"""After an export and an import, a writer that omits a fixed array or changes it gets `conflict`.
 """
 
 import numpy as np

@@ -1,12 +1,5 @@
-"""A buffered put times out, and the program repeats the call. The step gets the next step's values.
-
-The model has changed its array after `wait_copied`, as it may.
-
-Cause: `Writing::Put` in src/client/writing/writing.cpp takes the new put as the repeat of the
-unsaved one, by its boxes alone.
-
-Rule: while a failed put's buffer has the only copy of its values, other values for its boxes get
-`conflict`, whether or not the ledger had taken it.
+"""While a failed put's buffer has the only copy of its values, other values for its boxes are
+refused.
 """
 
 import sluice

@@ -1,13 +1,5 @@
-"""A put of a fixed array to a step that its rank has sealed is acknowledged, and never stored.
-
-Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp. The ledger refuses the put,
-the gateway says `sealed_without`, and the client returns success and leaves the comparison to a
-repeat of the seal. Nothing makes that seal come, and the writer does not ask whether it has made it
-already.
-
-Rule: a put is acknowledged only once its values are stored or compared. Here that can be done at
-once, by the digest of the seal that this writer would make, or else the writer must owe the seal,
-and its close or next step must fail until that has been repeated.
+"""A put of a fixed array to a step that its rank has sealed is compared, or owed. It is never just
+dropped.
 """
 
 import numpy as np

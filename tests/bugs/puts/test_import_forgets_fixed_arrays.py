@@ -1,22 +1,4 @@
-"""A stream whose steps were all read forgets its fixed arrays in an export and import.
-
-The analysis has kept up, so the export has the stream's record and no step. The next job imports it
-and rewinds, as the script of docs/slurm.md does. One rank of the restarted model does not put its
-part of the grid.
-
-Right: `conflict`, which the old cluster gives, and the new one too if one step was still unread.
-Got: the put succeeds, and readers get [1, 2, 3, 4, -1, -1, -1, -1] as the grid of every later step.
-Without the rewind, other values are accepted as well, so the grid changes within one attempt. With
-unread steps the new cluster guesses from those. If the old one was rewound just before the export,
-it then refuses a new grid, and if the last step was aborted, it may take an earlier attempt's for
-right.
-
-Cause: CopyPortable in src/core/streams/portable.cpp leaves out `Stream::fixed`. FixedAfter in
-src/core/steps/fixed_arrays.cpp learns it again only from an imported step.
-
-Rule: the portable record carries every field by which a writer is answered. List the fields that it
-leaves out, and not those that it takes, so that a new field travels unless somebody says otherwise.
-"""
+"""An imported stream knows its fixed arrays, even if every step had been read."""
 
 import numpy as np
 

@@ -1,16 +1,4 @@
-"""After an import, a stream's fixed arrays bind its writers as they did in the old cluster.
-
-The old stream was rewound just before the export, so its next step may bring a new grid. With
-unread steps in the export, the new cluster gives `conflict`. Or the grid was changed after a
-rewind, and the last unread step declares no fixed array. The new cluster then refuses the present
-grid, and takes the earlier attempt's, which so changes within one attempt.
-
-Cause: `FixedAfter` in src/core/steps/fixed_arrays.cpp learns from imported steps: from the first,
-and from the stream's last, each under the epoch of the import. Carrying `Stream::fixed` in the
-record does not mend the first case, since the last imported step overwrites it.
-
-Rule: an imported step changes nothing that the imported record says.
-"""
+"""Imported steps leave the fixed arrays of their stream's attempt as they were at the export."""
 
 from collections.abc import Iterable
 

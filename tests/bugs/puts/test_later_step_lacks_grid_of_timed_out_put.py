@@ -1,14 +1,4 @@
-"""A step opens without a fixed array, if the started put that gave it timed out in the writer's
-line.
-
-Cause: src/client/writing/writing.cpp, Writing::Put. A put of fixed pieces behind another one
-(MustLoadInTurn, fixed_order.cpp) is noted by the writer only when its turn comes. If it times out
-or is cancelled before that, FixedPieces never has it, and UnsavedPuts holds back only the seals of
-its own step. The ledger has no earlier step to compare with.
-
-Rule: a put of fixed pieces that has failed holds back the seals of all later steps, as it does its
-own step's, unless the writer has kept its pieces.
-"""
+"""A step has the fixed arrays that an earlier step was given, even if those puts timed out."""
 
 import numpy as np
 

@@ -1,13 +1,4 @@
-"""After a rewind, one rank's missing part of a fixed array passes if another rank gains cells.
-
-The first run leaves out a tile of land. The restart gives that tile to rank 1, and rank 0 does not
-put its part of the grid again.
-
-Cause: the ledger compares only each fixed array's total counts of cells and of values with the last
-attempt's (src/core/steps/fixed_arrays.cpp; journal/fixed-arrays.md).
-
-Rule: an attempt's first step must cover every cell that had a value. For that the stream must keep
-where the values were, or else the writers must say that the grid's cover is meant to change.
+"""After a rewind, a missing part of a fixed array is refused even if another rank has gained cells.
 """
 
 import numpy as np

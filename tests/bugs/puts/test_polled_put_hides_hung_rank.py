@@ -1,20 +1,11 @@
-"""A rank hangs within a step, and readers get only `not_yet`, since another once polled a waiting
-put.
+"""A rank that hangs is reported, though another once polled a put that waits for room."""
 
-Cause: `UnsavedPuts::Notice::awaited` (src/client/states/unsaved_puts.h), which `Attendance` reads,
-stays true after one poll, however long ago.
-
-Rule: a held-up put excuses only while its program is inside a wait, or has polled within the step's
-fill timeout. `test_polled_put_excuses_the_other_ranks` would then have to go on polling.
-"""
-
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 LIMITED = declaration(8, queue_limit=1)
 
 
-@open_bug("polled_put_hides_hung_rank")
 def test_polled_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
     """Rank 0 polls its put once, and then waits for rank 1, which hangs within the step."""
     cluster = lab.up("--nodes", 3)

@@ -1,13 +1,4 @@
-"""A model that moves a block from one rank to another is refused, if it has a fixed array.
-
-Cause: `FixedPieces::Keep` in src/client/states/fixed_pieces.cpp forgets a writer's earlier pieces
-only when it is given one in a new place. A rank that keeps some of its blocks, or is left with an
-empty box or list (which `CheckPieces` drops), gives none. So `AddLacking` still adds the block that
-it has given up to its seal.
-
-Rule: the pieces of a fixed array that a step is given, even an empty one, replace the writer's
-earlier part of that array, whether or not their places are new.
-"""
+"""A block of a fixed array may move from one rank to another."""
 
 import numpy as np
 import pytest

@@ -1,18 +1,4 @@
-"""Other values in a fixed array get `conflict` unless the stream is rewound, and a closed stream
-that was wholly released is unaffected by a reboot of all hosts.
-
-One leg closes, and its step is read. All hosts reboot. The next leg gives the grid other values.
-Its put should get `conflict`, as it does without the reboot. It succeeds, and the reader gets the
-other grid in the same attempt, with no `rewound` and no `data_lost` to tell it that the grid that
-it has kept is out of date. (A leg that omits the grid is refused, in words about "the rewind",
-though there was none.)
-
-Cause: `FixedAfter` (src/core/steps/fixed_arrays.cpp) takes any other epoch for a rewind, but an
-epoch also has the era, which a salvage raises.
-
-Rule: rules about rewinds compare attempts, not epochs; or a salvage that costs a stream nothing
-moves `FixedArrays::epoch` on with it.
-"""
+"""Other values in a fixed array need a rewind, also after all hosts have rebooted."""
 
 import numpy as np
 

@@ -1,17 +1,4 @@
-"""A Dataset brings its declared coordinates; after an error that is not retryable, begin a new
-draft and add everything again.
-
-A draft's add of the coordinate "x" is refused, for its type. The program begins a new draft, and
-adds a Dataset that has "x" as a coordinate. The seal succeeds, but readers get the fill value, [-1,
--1], for [10, 20]. A refused `put(..., seal=False)` does the same.
-
-Cause: `Writer._sources` (bindings/python/sluice/_writer.py) has `Coordinates.note` count the names
-as given before the call is made, and nothing takes them back when it is refused or its draft is
-dropped. `for_seal` then leaves them out.
-
-Rule: only what has been saved, or is still to be repeated, counts as given. A draft keeps its own
-notes, which end with it.
-"""
+"""A Dataset brings its coordinates, unless a put that was not refused has given them."""
 
 import numpy as np
 import pytest

@@ -1,12 +1,4 @@
-"""A buffered put without a declaration is refused, yet its fixed piece is in the steps.
-
-The put is too large for `expected_bytes`. The rank then puts the step without the fixed array.
-
-Cause: `FillBuffer` in src/client/writing/writing.cpp notes the fixed pieces through a copy of the
-call. If it is then refused, `NoteFixed` finds no `call.fixed`, and later seals bring the piece.
-
-Rule: a writer's kept pieces change only when a put is saved.
-"""
+"""A buffered put that is refused leaves none of its fixed pieces in later steps."""
 
 import numpy as np
 

@@ -1,13 +1,4 @@
-"""A put of a fixed array that is refused makes its writer forget the part that it had saved.
-
-Rank 0 saves its half of the grid in step 0. In step 1 it tries a wider part, which overlaps rank
-1's, gets `overlap`, and goes on without it.
-
-Cause: `FixedPieces::Keep` in src/client/states/fixed_pieces.cpp drops the earlier pieces before the
-ledger has judged the new one, and `NoteRefused` does not bring them back.
-
-Rule: a writer's kept pieces change only when a put is saved.
-"""
+"""A refused put of a fixed array leaves its writer's part as it was."""
 
 import numpy as np
 import pytest

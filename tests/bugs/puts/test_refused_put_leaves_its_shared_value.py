@@ -1,11 +1,4 @@
-"""A put with a fixed array and a shared one is refused for good, yet its shared value is stored.
-
-Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp sends the put's other parts by
-themselves, with `only_repeats`. That only withholds the bytes of boxes. Shared values travel in the
-commit, so the ledger adds them.
-
-Rule: the ledger, not the lack of bytes, must enforce that a commit only repeats.
-"""
+"""A put that is refused stores none of its shared values."""
 
 import numpy as np
 

@@ -1,14 +1,5 @@
-"""A model that is launched again after a crash is refused, if its first call has only the time.
-
-The model writes a shared `time` and then its fields, a call for each. It is killed within a step,
-and launched again under `sluice run`, so with a new name. All its calls and values are the same.
-
-Cause: `MayAddNothing` in src/node/gateway/lookups.cpp knows a repeat only by its outline. A put of
-only shared values, or of nothing, has none, so the gateway takes it for one that adds, and refuses
-it before the ledger, which would accept it, can see it.
-
-Rule: the gateway refuses only a put that surely adds. One with no outline and no seal is left to
-the ledger.
+"""A relaunch with the same calls finishes a step, even if its first call has only the time, or
+nothing.
 """
 
 import numpy as np

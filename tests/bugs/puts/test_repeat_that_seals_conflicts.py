@@ -1,10 +1,4 @@
-"""A new run's one put repeats the unsealed box of a dead run, and seals. It gets `conflict`.
-
-Cause, by reading: `ObjectionToNewcomer` in src/core/steps/runs.cpp finds that the rank `Owes` a
-repeat, and does not count the sealing put's own box as that.
-
-Rule: a sealing put is judged as its box, and then its seal.
-"""
+"""A new run may repeat a dead run's unsealed box and seal in one put."""
 
 from lab import Lab, declaration, error_of, expect, filled
 

@@ -1,16 +1,4 @@
-"""A restarted rank of a mesh model makes its unsealed step impossible to complete.
-
-The model makes two puts a step, against its index list. A writer's first put also has the fixed
-grid. One rank is killed between the two puts of step 1, and starts again there under the run's
-name.
-
-Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp tries the earlier writer's cut
-only after a refusal. The ledger cannot see into index lists, so it does not refuse the put of field
-and grid, but stores it beside the earlier put of the field alone.
-
-Rule: a put with fresh fixed pieces and lists asks first whether the step has its other pieces. Or
-fixed pieces are always a put of their own in the ledger, committed together with the others.
-"""
+"""A restarted rank of a mesh finishes its step, though its first put now has the grid too."""
 
 import numpy as np
 

@@ -1,13 +1,4 @@
-"""A restarted rank's buffered add of its grid times out once, and its retry gets `conflict`.
-
-The rank restarts at a step that it had sealed, and repeats the same adds. The cluster is out of
-reach for the first of them.
-
-Cause: `Writing::SaveHeld` in src/client/writing/drafting.cpp saves a failed add again by `Save`
-alone, without the `RepeatApart` and `NoteFixed` that follow it in `Writing::Put`.
-
-Rule: every put is settled in one place, however it travelled.
-"""
+"""A restarted rank's buffered add of its grid succeeds after a timeout."""
 
 import time
 

@@ -1,18 +1,4 @@
-"""A seal that is refused for an overlap goes again without its fixed arrays, and nobody is told.
-
-Two ranks give a grid with lists that share their halo cells. Step 0 gets `overlap`, as it should,
-and is aborted, as docs/index-lists.md advises. Every later step then opens with no error, but lacks
-all of the last rank's part of the grid.
-
-Cause: `Writing::RepeatApart` in src/client/writing/fixed_repeats.cpp. After `overlap` it stores the
-seal without the pieces that the writer added (`only_repeats` is false), as if the step had them
-already. It trusts the ledger's sum to notice otherwise, but there is none until a step of the
-attempt has completed. `Kept::saved` says only that a put was acknowledged, and lists are checked
-later.
-
-Rule: a seal may leave out a fixed piece only if the ledger confirms that this rank has put that
-very piece in this step.
-"""
+"""A seal leaves out a fixed piece only if its step has that."""
 
 import numpy as np
 

@@ -1,14 +1,4 @@
-"""A sealing put that repeats a draft's add against an index list is said to overlap itself.
-
-A rank's draft has saved its adds, but not its seal. The rank starts again, and repeats them with
-plain puts, of which the last one seals.
-
-Cause: `StepLists::CheckLists` in src/client/tables/tables.cpp adds the put's own table unless the
-step has a table of the same layout. An add that was stored in a series shares that one's table,
-under another layout, so it is counted twice.
-
-Rule: the ledger says whether the commit adds a put, and the check goes by that, not by layouts.
-"""
+"""A sealing put may repeat a draft's add against an index list."""
 
 import numpy as np
 

@@ -1,12 +1,4 @@
-"""A restarted rank can repeat its first step only once, if that has fixed arrays.
-
-Cause: src/client/writing/fixed_repeats.cpp, Writing::RepeatApart tries the earlier writer's cut
-only while `load.HasFresh()`. The first repeat's seal runs FixedPieces::NoteSaved, so the put is
-never parted again, and is compared as it stands with a step that has the grid in its seal.
-
-Rule: whether a put is tried in the earlier writer's cut must not depend on what this writer has
-saved since. A writer remembers the steps in which it left a piece to the seal, or always tries.
-"""
+"""A restarted rank can repeat its first step any number of times."""
 
 import numpy as np
 import pytest

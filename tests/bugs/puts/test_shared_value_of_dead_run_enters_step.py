@@ -1,11 +1,4 @@
-"""A step opens with one run's shared value and another run's arrays.
-
-Cause: `IsAll` and `RunsPart` in src/core/steps/repeats.cpp count only puts with boxes, and seals.
-`StepContents::shared` belongs to no run, so a run "has all" of a step without having repeated any
-shared value, and `NoteAuthor` hands the step over with those in it.
-
-Rule: each shared value is a part of the step, which a new run owes like any put.
-"""
+"""A step opens only once the run that finishes it has given every shared value that it has."""
 
 import numpy as np
 import pytest

@@ -1,13 +1,4 @@
-"""Small non-blocking puts make a second copy of nearly all of a rank's step.
-
-The model follows docs/many-calls.md: "start them all, and then wait for them".
-
-Cause: `MayLinger` in src/client/client.cpp lets up to 2 MiB of puts be copied into bundles, and
-then sets its count back to 0 at the first put that does not linger. Nothing counts the bundles that
-are still in the writer's queue, so ten puts in eleven are copied, without end.
-
-Rule: count the bytes of a writer's bundles until they have ended, and copy no more past the bound.
-"""
+"""Small started puts take no second copy of a rank's step."""
 
 import pytest
 

@@ -1,11 +1,4 @@
-"""An array of text that C or C++ declares has holes that cannot be read, and no other language
-agrees.
-
-Cause: only the Python and Fortran bindings give text its fill value. `ToSpec` in
-bindings/c/boundary.cpp and `CheckDeclaration` in src/protocol/declaration.cpp leave it empty.
-
-Rule: a type's implied fill value is set in one place, before a declaration is hashed.
-"""
+"""Text has NUL as its fill value, whichever language declares it."""
 
 from pathlib import Path
 

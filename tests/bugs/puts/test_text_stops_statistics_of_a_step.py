@@ -1,12 +1,4 @@
-"""Python's `step.statistics()` fails for every step that has a text array.
-
-The promise: without names it summarizes all arrays that have statistics, which complex ones and
-text have not. It passes over complex arrays, but a station's name gives `invalid_argument`.
-
-Cause: `Step.statistics` (bindings/python/sluice/_step.py) leaves out only the kind "c".
-
-The rule: one place says which element types have statistics.
-"""
+"""The statistics of a whole step pass over its texts."""
 
 import numpy as np
 

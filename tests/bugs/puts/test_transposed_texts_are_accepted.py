@@ -1,14 +1,4 @@
-"""A piece with a declared axis name at another place is refused.
-
-An `xarray.DataArray` of texts with the axes (x, y) is put into an array that is declared with (y,
-x, letters). It should get `invalid_argument`, "transpose them", as the same table of numbers does.
-It is accepted, and readers get each text at the mirrored place: "b" where "c" belongs.
-
-Cause: `ViewOf` (bindings/python/native/pieces.cpp) returns as soon as it has turned texts into
-letters, before it sets `piece.dims`.
-
-Rule: the checks of a piece come before its conversion, or are made for every kind of piece. Here
-the names of its axes get one more, without a name, for the letters.
+"""Texts whose named axes are in another order than the declared ones are refused, as numbers are.
 """
 
 import numpy as np

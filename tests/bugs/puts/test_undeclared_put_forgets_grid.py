@@ -1,19 +1,4 @@
-"""A writer's part of a fixed array, put once, appears in every later step.
-
-Rank 1 puts without a declaration, as the manual allows, and comes late to a first step that has
-been aborted. Its put, which has its part of the grid, gets `aborted`, and it goes on with the next
-step. Every later step then opens with the fill value in rank 1's part of the grid, and no call
-fails: the right grid is [10, 20], and readers get [10, -1]. If that same put carries the
-declaration, the grid is whole (`test_aborted_first_step_takes_a_ranks_grid_along`). A started put
-and a draft that have no declaration lose it in the same way.
-
-Cause: `LoadFixed` (src/client/writing/contents.cpp) keeps nothing until the call has a schema, and
-`Writing::Begin` (writing.cpp) returns `aborted` before the grant has brought one. The first step to
-complete then becomes the stream's standard in `FixedAfter`, holes and all.
-
-Rule: the end of a step must not cost a writer its fixed pieces, however it learns the declaration.
-So the refusal brings the step's declaration, or a writer whose pieces were never sorted into fixed
-and others is refused its next seal of a step with fixed arrays that it has put nothing of.
+"""A writer that never learnt which of a failed put's arrays are fixed seals no step without them.
 """
 
 import numpy as np

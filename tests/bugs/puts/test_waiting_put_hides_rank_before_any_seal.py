@@ -1,20 +1,13 @@
-"""A rank hangs before it begins a declared step, and readers get only `not_yet`.
-
-A put that it has started, and does not wait for, is held up in another stream.
-
-Cause: `Attendance` (src/client/writing/attendance.h) lets any held-up put excuse a rank that has
-not begun the step. That is promised to an idle rank, which makes the same calls.
-
-Rule: a put that nobody waits for excuses nobody. That would withdraw a part of that promise.
+"""A rank that hangs before it begins a step is reported, though a put that it started waits for
+room.
 """
 
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 LIMITED = declaration(8, queue_limit=1)
 
 
-@open_bug("waiting_put_hides_rank_before_any_seal")
 def test_waiting_put_hides_rank_before_any_seal(lab: Lab, trigger: bool) -> None:
     """Rank 0 hangs before it begins the step, which is declared and has room."""
     cluster = lab.up("--nodes", 3)

@@ -7,6 +7,8 @@ the code, the gap grows by 0.2 ms for each client of the cluster, so it is 2 s w
 near the default 30 s with 131,072. A reader that gives the step up discards a healthy one.
 """
 
+import threading
+
 from lab import Lab, Network, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
@@ -23,6 +25,8 @@ def test_cut_off_gateway_blames_waiting_rank(lab: Lab, trigger: bool) -> None:
         writer, full = client.writer("s", number), client.writer(f"full-{number}")
         full.put(0, filled(10), one_at_a_time)
         ranks.append((writer, full, full.start_put(1, filled(10), one_at_a_time, timeout=None)))
+    for _, _, put in ranks:  # Each program waits for its put, until the test ends.
+        threading.Thread(target=error_of, args=(put.wait,), daemon=True).start()
     analysis = cluster.connect()
     analysis.declare("s", 0, declaration(CLIENTS, participants=CLIENTS, fill_timeout=1))
     reader = analysis.reader("s", "g", timeout=5)

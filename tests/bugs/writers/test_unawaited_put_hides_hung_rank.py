@@ -1,6 +1,6 @@
 """A put that waits for room excuses other ranks only if its own program waits for it."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError, NotYetError
@@ -13,11 +13,15 @@ def verdict(lab: Lab, *, held_up: bool, polls: bool) -> Exception | None:
     diagnostics = client.writer("d")
     diagnostics.put(0, filled(8), limited)
     put = diagnostics.start_put(1, filled(8), limited, timeout=None) if held_up else None
-    if put and polls:
-        assert not put.done()
     halves = declaration(4, participants=2, fill_timeout=3)
     ranks[1].put(0, filled(1), halves, start=(2,), seal=False)
-    return error_of(cluster.connect().reader("s", "g", timeout=8 if polls else 30).next)
+    reader = cluster.connect().reader("s", "g", timeout=8 if polls else 30)
+    with ThreadPoolExecutor() as pool:
+        told = pool.submit(error_of, reader.next)
+        while put and polls and not told.done():
+            assert not put.done()
+            wait([told], timeout=1)
+        return told.result()
 
 
 def test_unawaited_put_hides_hung_rank(lab: Lab, trigger: bool) -> None:
