@@ -242,7 +242,8 @@ void FillClocks::CreditHoldUps(const core::StagedStep& staged, Fill& fill) const
       fill.of_held.since = std::min(fill.of_held.since.value_or(since), since);
     if (last.unattended == Timeout())
       fill.of_attended.since = std::min(fill.of_attended.since.value_or(since), since);
-    if (is_recent(last.unawaited)) fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
+    if (is_recent(last.unawaited))
+      fill.of_all.since = std::min(fill.of_all.since.value_or(since), since);
   });
   fill.credited_at = now_;
 }

@@ -15,6 +15,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+from numpy.typing import NDArray
 
 import sluice
 from lab import Lab, error_of
@@ -54,7 +55,7 @@ class Model:
         ]
         return sluice.Declaration(arrays, participants=self.ranks, consumers={"g": 1})
 
-    def values(self, name: str, step: int) -> np.ndarray:
+    def values(self, name: str, step: int) -> NDArray[np.float64]:
         first = 100.0 * ord(name[0]) + (0 if name in FIXED else 10_000 * step)
         if name in ("n", "time"):
             return np.array(first)

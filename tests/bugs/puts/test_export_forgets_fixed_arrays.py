@@ -1,5 +1,4 @@
-"""After an export and an import, a writer that omits a fixed array or changes it gets `conflict`.
-"""
+"""After an import, a writer that omits a fixed array or changes it gets `conflict`."""
 
 import numpy as np
 import pytest

@@ -1,5 +1,4 @@
-"""After a rewind, a missing part of a fixed array is refused even if another rank has gained cells.
-"""
+"""After a rewind, a missing part of a fixed array is refused, whatever others have gained."""
 
 import numpy as np
 

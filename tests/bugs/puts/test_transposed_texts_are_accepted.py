@@ -1,5 +1,4 @@
-"""Texts whose named axes are in another order than the declared ones are refused, as numbers are.
-"""
+"""Texts whose named axes are in another order than the declared ones are refused."""
 
 import numpy as np
 import xarray as xr

@@ -1,5 +1,4 @@
-"""A writer that never learnt which of a failed put's arrays are fixed seals no step without them.
-"""
+"""A writer seals no step without the fixed pieces of a failed put that had no declaration."""
 
 import numpy as np
 import pytest
