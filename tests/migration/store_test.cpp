@@ -51,7 +51,7 @@ class Version1Store : public ClusterTest {
         .consumers = {{"analysis", 1}}};
     const std::vector<std::uint8_t> values = Values(step);
     const Source half{"field", {{rank * kHalf}, {kHalf}}, DType::kUint8, &values[rank * kHalf]};
-    Writer writer = Must(Connect().OpenWriter(stream, rank));
+    Writer writer = Must(Connect().OpenWriter(stream, rank, {.run = "model"}));
     Must(writer.Put(step, declaration, {&half, 1}));
     Must(writer.Detach());
   }

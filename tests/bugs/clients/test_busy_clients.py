@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import MIB, Lab, declaration, error_of, eventually, expect, filled, shell
@@ -30,6 +31,7 @@ def test_holes_hang_past_timeout(lab: Lab) -> None:
     expect(eventually(lambda: reader.poll() is not None, 15), "the get outlasted its timeout")
 
 
+@pytest.mark.usefixtures("one_run")
 def test_list_check_loses_live_rank(lab: Lab) -> None:
     """A rank whose put is checking a large decomposition is not reported as missing."""
     cells, ranks = 80_000_000, 16

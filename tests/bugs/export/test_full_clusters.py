@@ -64,6 +64,7 @@ def test_an_export_that_cannot_fit_leaves_the_reserve(
 
 
 @open_bug("import_packs_less", by_chance=True)
+@pytest.mark.usefixtures("one_run")
 def test_import_packs_less(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
     """An imported step takes no more room than it did, so that a full backlog fits again."""
     monkeypatch.setenv("SLUICE_PACKING", "on")

@@ -62,6 +62,7 @@ def test_export_holes_take_memory(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(("axis", "axes"), [(0, 1), (1, 1), (2, 1), (0, 2), (1, 2), (0, 3)])
+@pytest.mark.usefixtures("one_run")
 def test_lists_with_holes_come_back_as_they_were(lab: Lab, axis: int, axes: int) -> None:
     """Over several chunks, with lists that hold part of the other axes, beside a box."""
     shape = [7, 5, 3]

@@ -35,7 +35,7 @@ class Model:
         """Each client chooses its own nodes, so new ones stand in for a large job's many."""
         self._clients = [sluice.connect() for _ in range(RANKS)]
         self._writers = [
-            client.writer(self._stream, participant=rank)
+            client.writer(self._stream, participant=rank, run="model")
             for rank, client in enumerate(self._clients)
         ]
 

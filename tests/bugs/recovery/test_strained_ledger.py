@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import (
@@ -21,6 +22,7 @@ from lab import (
 )
 
 
+@pytest.mark.usefixtures("one_run")
 def test_outage_fills_memory(lab: Lab) -> None:
     """A node does not keep growing while its clients wait for a quorum."""
     ranks, boxes = 64, 2000

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import MIB, Lab, LocalCluster, Network, declaration, error_of, expect, filled, run
@@ -81,6 +82,7 @@ def test_k39_restart_passes_memory(lab: Lab) -> None:
     expect((most - before) * 512 < 4 * MIB, "the loan was held twice")
 
 
+@pytest.mark.usefixtures("one_run")
 def test_long_requests_pass_memory(lab: Lab) -> None:
     """Many ranks wait for room, each with its copy of a long declaration."""
     cluster, ranks = lab.up(), 144
@@ -138,6 +140,7 @@ def test_paused_readers_hold_up_no_long_reply(lab: Lab) -> None:
         expect(error_of(cluster.connect().reader("s", "g", rank).next) is None, "it got no turn")
 
 
+@pytest.mark.usefixtures("one_run")
 def test_dead_host_blocks_long_requests(lab: Lab) -> None:
     """A host vanishes while its ranks send long declarations. Another stream's put goes on."""
     network, host = Network(), 10

@@ -72,7 +72,7 @@ def test_early_rank_held_behind_large_step(lab: Lab) -> None:
 
 def take_turns(cluster: LocalCluster, ranks: int, *parts: int, timeout: float) -> None:
     """As above, but each rank is a client of its own, and has opened its writer beforehand."""
-    writers = [cluster.connect().writer("s", rank) for rank in range(ranks)]
+    writers = [cluster.connect().writer("s", rank, run="model") for rank in range(ranks)]
     for rank, writer in enumerate(writers):
         for step, part in enumerate(parts):
             declared = declaration(ranks * part, participants=ranks)

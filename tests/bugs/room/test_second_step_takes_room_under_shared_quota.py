@@ -28,6 +28,7 @@ def test_second_step_takes_room_under_shared_quota(lab: Lab, trigger: bool) -> N
 
 
 @pytest.mark.parametrize(("quota", "open_steps"), [(68, 2), (200, 0)])
+@pytest.mark.usefixtures("one_run")
 def test_processes_take_turns_under_shared_quota(lab: Lab, quota: int, open_steps: int) -> None:
     """One puts two steps before the other begins. They declare that, or have room for it."""
     cluster = lab.up("--nodes", 6, "--memory", "128MiB")

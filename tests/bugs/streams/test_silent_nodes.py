@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import numpy as np
+import pytest
 
 import sluice
 from lab import Lab, Status, declaration, error_of, expect, filled
@@ -24,6 +25,7 @@ def paused(nodes: list[Status]) -> Iterator[None]:
             os.kill(node["pid"], signal.SIGCONT)
 
 
+@pytest.mark.usefixtures("one_run")
 def test_live_rank_blamed_among_paused_nodes(lab: Lab) -> None:
     """Producers that can reach the voters are not called lost while all other nodes are paused."""
     ranks = 200

@@ -55,7 +55,7 @@ class Model:
         declared = sluice.Declaration(
             [array], participants=RANKS, consumers={"g": RANKS}, queue_limit=4
         )
-        with self._cluster.connect().writer(stream, rank) as writer:
+        with self._cluster.connect().writer(stream, rank, run="model") as writer:
             step = 0
             while self._begins(stream, rank, step):
                 own = values(stream, step)[rank * size :][:size]

@@ -3,12 +3,15 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 3
 
 
+@pytest.mark.usefixtures("one_run")
 def test_full_stream_blames_ranks_in_lockstep(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     exchange = threading.Barrier(2)

@@ -3,10 +3,13 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import Lab, declaration, error_of, expect, filled
 from sluice import Writer
 
 
+@pytest.mark.usefixtures("one_run")
 def test_last_jobs_close_blames_new_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     layout = declaration(4, participants=4, fill_timeout=3)

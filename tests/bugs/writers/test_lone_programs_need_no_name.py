@@ -8,7 +8,7 @@ from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import ConflictError
 
 PROGRAM = """
-    writers = [sluice.connect().writer("s", rank) for rank in range(3)]
+    writers = [client.writer("s", rank) for rank in range(3)]
     for rank in {ranks}:
         writers[rank].put(0, filled(1, rank), declaration(3, participants=3), start=(rank,))
     print()
@@ -18,7 +18,7 @@ PROGRAM = """
 
 
 @pytest.mark.parametrize("again", [[2, 1], [0, 1, 2], [1, 0, 2]])
-def test_a_process_with_many_clients_resumes(lab: Lab, again: list[int]) -> None:
+def test_a_process_with_many_ranks_resumes(lab: Lab, again: list[int]) -> None:
     client = lab.up("--nodes", 3).connect()
     lab.rank(PROGRAM.format(ranks=[0])).kill()
     lab.rank(PROGRAM.format(ranks=again))

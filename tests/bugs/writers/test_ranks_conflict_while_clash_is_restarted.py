@@ -3,7 +3,7 @@
 from lab import Lab, declaration, error_of, expect, filled
 
 COPY = """
-    writers = [sluice.connect().writer("s", rank) for rank in range(3)]
+    writers = [client.writer("s", rank) for rank in range(3)]
     print()
     if input() == "put":
         print(repr(error_of(lambda: writers[0].put(0, filled(1), declaration(3, participants=3)))))
@@ -20,7 +20,8 @@ def test_ranks_conflict_while_clash_is_restarted(lab: Lab, trigger: bool) -> Non
     second.communicate(b"\n")
 
     thirds = declaration(3, participants=3)
-    again = [cluster.connect().writer("s", rank) for rank in range(2 if trigger else 3)]
+    client = cluster.connect()
+    again = [client.writer("s", rank) for rank in range(2 if trigger else 3)]
     for rank in range(2):
         refusal = error_of(again[rank].start_put(0, filled(1), thirds, start=(rank,)).wait)
         expect(refusal is None, refusal)

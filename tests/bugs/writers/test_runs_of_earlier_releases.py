@@ -54,7 +54,8 @@ def test_a_lone_program_resumes(lab: Lab) -> None:
     declare(cluster)
     cluster.call(put_as_program)
     cluster.upgrade()
-    writers = [cluster.connect().writer("s", rank) for rank in range(2)]
+    client = cluster.connect()
+    writers = [client.writer("s", rank) for rank in range(2)]
     writers[1].put(0, {"bytes": filled(1)["a"]}, start=(1,))
     expect(cluster.gives(0, b"\1\1"), cluster.status())
 
