@@ -6,8 +6,8 @@
 
 **Cause.** Only the Python and Fortran bindings added the fill value.
 
-**Fix.** The client adds it to every declaration but an import's.
+**Fix.** Holes in text read as NUL, whatever is declared. A put whose declaration is refused tries the one that differs only in that fill value. The first fix added it to every declaration, and [broke upgrades](upgrade_changes_fill_of_text.md).
 
 **Test.** `test_text_of_c_has_no_fill`.
 
-**Cost.** Such a declaration differs from what 0.6.0 made of it. An unfinished step of 0.6.0 must be finished without a declaration, and fixed text needs a rewind.
+**Cost.** A round trip for each put in the other language. Fixed text must still be declared alike, since its hash depends on the fill value.

@@ -1,14 +1,12 @@
 // What the public classes point to: states that live on the loop, and calls in progress there.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
 
 #include "client/driver.h"
 #include "client/writing/put_buffer.h"
-#include "protocol/declaration.h"
 
 namespace sluice::client {
 
@@ -47,15 +45,10 @@ struct WriterHandle : Handle<WriterState> {
                                                  std::uint64_t edition = 0) {
     const std::lock_guard lock(mutex);
     if (edition != 0 && edition == last_edition) return last_schema;
-    if (!last_schema || (as_given ? *as_given : last_schema->declaration()) != declaration) {
-      // An import puts a step as it was declared.
-      const bool fills =
-          state->fixed.keeps && std::ranges::any_of(declaration.arrays, core::LacksImpliedFill);
-      Result<std::shared_ptr<const Schema>> schema =
-          Schema::Of(fills ? core::WithImpliedFills(declaration) : declaration);
+    if (!last_schema || last_schema->declaration() != declaration) {
+      Result<std::shared_ptr<const Schema>> schema = Schema::Of(declaration);
       if (!schema) return schema;
       last_schema = *std::move(schema);
-      as_given = fills ? std::optional(declaration) : std::nullopt;
     }
     last_edition = edition;
     return last_schema;
@@ -63,7 +56,6 @@ struct WriterHandle : Handle<WriterState> {
 
   std::mutex mutex;
   std::shared_ptr<const Schema> last_schema;
-  std::optional<Declaration> as_given;  // If the schema has more fill values.
   std::uint64_t last_edition = 0;
   std::atomic<std::uint64_t> lingering_bytes = 0;  // Since its last put that did not linger.
 };

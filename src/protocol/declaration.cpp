@@ -166,17 +166,6 @@ Status CheckName(std::string_view kind, std::string_view name) {
   return {};
 }
 
-bool LacksImpliedFill(const ArraySpec& array) {
-  return array.dtype == DType::kText && array.fill.empty();
-}
-
-Declaration WithImpliedFills(Declaration declaration) {
-  for (ArraySpec& array : declaration.arrays) {
-    if (LacksImpliedFill(array)) array.fill = Bytes(1);
-  }
-  return declaration;
-}
-
 Status CheckDeclaration(const Declaration& declaration) {
   if (Status valid = CheckAll(declaration.arrays, "array", kMaxArrays, CheckArray); !valid) {
     return valid;

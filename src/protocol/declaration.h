@@ -13,10 +13,6 @@ namespace sluice::core {
 
 // `kind` says what the name is of, for the message.
 [[nodiscard]] Status CheckName(std::string_view kind, std::string_view name);
-// As a program's declaration is stored: text has NUL as its fill value, whatever the language.
-[[nodiscard]] Declaration WithImpliedFills(Declaration declaration);
-[[nodiscard]] bool LacksImpliedFill(const ArraySpec& array);
-
 [[nodiscard]] Status CheckDeclaration(const Declaration& declaration);
 
 // What names it in the ledger. It stays the same when a release adds fields that it does not set.

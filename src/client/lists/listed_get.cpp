@@ -305,7 +305,7 @@ Result<transfer::GetJob> ListedGet::Prepare(const core::Plan& of_layouts,
       if (covered[at] == elements) continue;
       const auto [array, piece] = group.pieces[at];
       if (covered[at] > elements) return Overlapping(*piece);
-      const FillBytes& fill = cut_.array(array).fill;
+      const ByteView fill = FillOf(cut_.array(array));
       if (fill.empty() || known_->lost) return Fail(WhyUncovered(group, array, matches));
       if (!group.shuffles()) Fill(BaseOf(*piece), all, fill, out);
     }
@@ -330,7 +330,7 @@ void ListedGet::Finish() const {
   for (const Group& group : groups_) {
     for (const auto& [array, piece] : group.pieces) {
       if (group.shuffles()) {
-        group.plan->shuffle->Apply(BaseOf(*piece), cut_.array(array).fill, scratch);
+        group.plan->shuffle->Apply(BaseOf(*piece), FillOf(cut_.array(array)), scratch);
       }
       CopyRepeats(*piece, group.selection);
     }

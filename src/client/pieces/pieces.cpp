@@ -93,12 +93,12 @@ geometry::Strided Select(const Box& part, const Box& whole, std::span<const std:
 Status FillHoles(const Target& target, const ArraySpec& array, const std::vector<Box>& covered,
                  const geometry::Scatterer& out) {
   for (const Box& hole : geometry::Uncovered(target.box, covered)) {
-    if (array.fill.empty()) {
+    if (FillOf(array).empty()) {
       return Fail(Code::kHole, "nobody put {} of array {}, and it has no fill value",
                   geometry::Describe(hole), Quoted(array.name));
     }
     Fill(static_cast<std::byte*>(target.data),
-         Select(hole, target.box, target.strides, array.fill.size()), array.fill, out);
+         Select(hole, target.box, target.strides, FillOf(array).size()), FillOf(array), out);
   }
   return {};
 }
@@ -166,6 +166,23 @@ packing::Grid GridOf(DType dtype, const Source& piece) {
 }
 
 }  // namespace
+
+ByteView FillOf(const ArraySpec& array) {
+  static constexpr std::array<std::byte, 1> kNul{};
+  return array.dtype == DType::kText ? ByteView(kNul) : ByteView(array.fill);
+}
+
+std::shared_ptr<const Schema> WithOtherFillOfText(const Schema& schema) {
+  Declaration other = schema.declaration();
+  bool has_text = false;
+  for (ArraySpec& array : other.arrays) {
+    if (array.dtype != DType::kText) continue;
+    if (array.fixed) return nullptr;  // Its hash depends on the fill value.
+    array.fill = Bytes(array.fill.empty() ? 1 : 0);
+    has_text = true;
+  }
+  return has_text ? Schema::Of(std::move(other)).value_or(nullptr) : nullptr;
+}
 
 Status CheckInside(const Box& box, const ArraySpec& array) {
   if (geometry::Inside(box, array.shape)) return {};

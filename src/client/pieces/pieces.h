@@ -40,6 +40,11 @@ struct Numbered {
   const P* piece = nullptr;
 };
 
+// What its holes read as. That of text is NUL, whether or not its declaration says so.
+[[nodiscard]] ByteView FillOf(const ArraySpec& array);
+// The declaration that differs only in whether it says so. Null if it has no text, or fixed text.
+[[nodiscard]] std::shared_ptr<const Schema> WithOtherFillOfText(const Schema& schema);
+
 // The error names the array.
 [[nodiscard]] Status CheckInside(const Box& box, const ArraySpec& array);
 

@@ -26,7 +26,7 @@ Status Take(const Source& piece, const ArraySpec& array, Bytes& value) {
 
 // `value` is null if nobody put it.
 Status Get(const Target& piece, const ArraySpec& array, const Bytes* value) {
-  if (value == nullptr && array.fill.empty()) {
+  if (value == nullptr && FillOf(array).empty()) {
     return Fail(Code::kHole, "nobody put array {}, and it has no fill value", Quoted(array.name));
   }
   if (value != nullptr && value->size() != core::ArrayBytes(array)) {
@@ -37,7 +37,7 @@ Status Get(const Target& piece, const ArraySpec& array, const Bytes* value) {
   const geometry::Selection wanted = SelectionOf(piece, array.shape);
   const geometry::Strided target = PatternOf(wanted.spreads(), element_bytes);
   if (value == nullptr) {
-    Fill(base, target, array.fill, geometry::Scatterer(0));
+    Fill(base, target, FillOf(array), geometry::Scatterer(0));
   } else {
     const auto whole =
         geometry::Selection::Of(array.shape, geometry::Whole(array.shape), {}, element_bytes);

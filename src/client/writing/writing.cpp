@@ -433,6 +433,8 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
   bool send_body =
       call.schema && (!writer.schema || writer.schema->digest() != call.schema->digest());
   call.waits_since = call.waits_since.value_or(loop_.Now());
+  const std::shared_ptr<const Schema> given = call.schema;
+  std::optional<Error> as_given;
   for (bool looked_again = false;; send_body = true) {
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
@@ -451,6 +453,16 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
         !std::exchange(looked_again, true)) {
       continue;
     }
+    // Only some languages declare the fill value of text, and the first to come has had its way.
+    if (!grant && grant.error().code == Code::kConflict && given && !as_given) {
+      if (std::shared_ptr<const Schema> other = WithOtherFillOfText(*given)) {
+        as_given = grant.error();
+        call.schema = std::move(other);
+        continue;
+      }
+    }
+    if (!grant) call.schema = given;
+    if (!grant && grant.error().code == Code::kConflict && as_given) co_return Fail(*as_given);
     if (!grant) co_return grant;
     if (grant->refusal) {
       tries.GiveUp();

@@ -4,12 +4,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from lab import Lab, declaration, error_of, expect, filled
 from sluice.errors import IncompleteError
 
 FILL_TIMEOUT = 2
 
 
+@pytest.mark.usefixtures("one_run")
 def test_busy_stream_hides_dead_rank(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     model, analysis = cluster.connect(), cluster.connect()
