@@ -384,8 +384,7 @@ Result<Observer> Client::OpenObserver(std::string_view stream) const {
 
 Status Client::Declare(std::string_view stream, Step step, const Declaration& declaration,
                        Timeout timeout) const {
-  return client::ArchiveCalls(*this).Declare(std::string(stream), step,
-                                             declaration, {}, timeout);
+  return client::ArchiveCalls(*this).Declare(std::string(stream), step, declaration, {}, timeout);
 }
 Status Client::CloseStream(std::string_view stream, Timeout timeout) const {
   return client::Administer(*driver_, stream, wire::CloseStream{}, timeout);

@@ -236,10 +236,11 @@ bool MayBeCutOtherwise(const WriterState& writer, const PutCall& call) {
   if (!KeepsFixed(writer, call)) return false;
   const StepHolds& holds = writer.fixed.steps.HoldsOf(call.step);
   if (!holds.listed) return false;
-  if (call.seal || (call.fixed && (call.fixed->gift || call.fixed->own))) return true;
+  if (call.seal || (call.fixed && call.fixed->own)) return true;
+  if (holds.Lists(call.contents->packed.digest.low)) return false;
+  if (call.fixed && call.fixed->gift) return true;
   const auto& with_fixed = holds.listed->fixed;
-  return !writer.fixed.part.empty() && !(with_fixed && with_fixed->empty()) &&
-         !holds.Lists(call.contents->packed.digest.low);
+  return !writer.fixed.part.empty() && !(with_fixed && with_fixed->empty());
 }
 
 Result<std::vector<PutCall>> CutAgain(WriterState& writer, PutCall& call) {

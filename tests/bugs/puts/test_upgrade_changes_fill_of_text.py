@@ -15,7 +15,9 @@ SOURCE = Path(__file__).with_name("fixed_names.c")
 def test_upgrade_changes_fill_of_text(lab: Lab, trigger: bool, case: str) -> None:
     old = release("0.6.0")
     include = [f"-I{old.parent}/include", f"-I{old}/include"]
-    run("cc", SOURCE, "-o", "old", *include, f"-L{old}/lib", f"-Wl,-rpath,{old}/lib", "-lsluice").must()
+    run(
+        "cc", SOURCE, "-o", "old", *include, f"-L{old}/lib", f"-Wl,-rpath,{old}/lib", "-lsluice"
+    ).must()
     model = lab.compile(SOURCE)
     cluster = lab.up("--nodes", 3, program=program_of("0.6.0"))
     kind = "fixed" if case == "fixed" else "plain", "none" if trigger else "fill"
