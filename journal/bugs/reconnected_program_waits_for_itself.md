@@ -6,6 +6,6 @@
 
 **Cause.** An unnamed run is [one client](two_clients_of_one_process_mix_a_step.md), and a writer that is held may be that of a live copy.
 
-**Why it stays.** Two copies in one process make the same calls. The program can free or detach its old writer, or name its run. The message does not say so yet.
+**Why it stays.** Two copies in one process make the same calls. The program can free or detach its old writer, or name its run. The message now says to detach it.
 
 **Test.** `test_reconnected_program_waits_for_itself`.

@@ -164,7 +164,8 @@ std::optional<Objection> ObjectionToHeir(const Stream& stream, const StagedStep&
   return Objection{
       {Code::kNotYet,
        fmt::format("{} waits until its earlier writer, {}, has ended, since this one may be a "
-                   "second copy of the model. If it replaces that one, end that process",
+                   "second copy of the model. If it replaces that one, end that process, or detach "
+                   "that writer if it is this program's own",
                    staged.Name(), Describe(*earlier))},
       kPatienceForProcess};
 }
