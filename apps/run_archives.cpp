@@ -23,15 +23,6 @@ Instant TimeNow() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-std::string ArchiveGroupOf(const std::vector<std::string>& options) {
-  constexpr std::string_view kJoined = "--group=";
-  for (std::size_t place = 0; place < options.size(); ++place) {
-    if (options[place].starts_with(kJoined)) return options[place].substr(kJoined.size());
-    if (options[place] == "--group" && place + 1 < options.size()) return options[place + 1];
-  }
-  return "archive";
-}
-
 void LaunchArchives::Add(const std::string& stream, const std::filesystem::path& store) {
   archives_.try_emplace(stream, Archive{store});
 }

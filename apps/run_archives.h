@@ -9,14 +9,13 @@
 
 namespace sluice::cli {
 
-// The group that `sluice archive` is, with those options.
-[[nodiscard]] std::string ArchiveGroupOf(const std::vector<std::string>& options);
-
 class LaunchArchives {
  public:
   // A held signal must cancel the client's calls.
   LaunchArchives(const Client& client, const netcdf::Settings& settings)
-      : client_(client), settings_(settings), group_(ArchiveGroupOf(settings.archive_options)) {}
+      : client_(client),
+        settings_(settings),
+        group_(netcdf::ArchiveGroupOf(settings.archive_options)) {}
 
   void Add(const std::string& stream, const std::filesystem::path& store);
   // While the command runs: starts those that have work, and idle ones make way.

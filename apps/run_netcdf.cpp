@@ -153,17 +153,16 @@ class Attendant {
     return session_.folder().TakeAnnouncements().map(
         [&](const std::vector<netcdf::Announcement>& all) {
           for (const netcdf::Announcement& each : all) {
-            if (each.puts) Adopt(each);
+            if (each.puts) Adopt(each, !settings_.archives.empty());
             if (!streams_.contains(each.stream)) only_opened_.emplace(each.stream, each);
           }
         });
   }
 
-  void Adopt(const netcdf::Announcement& announced) {
+  void Adopt(const netcdf::Announcement& announced, bool has_archive) {
     if (!streams_.insert(announced.stream).second) return;
     session_.AppearIn(announced.notes_folder);
-    const bool has_archive = !settings_.archives.empty();
-    const fs::path store = fs::path(settings_.archives) / announced.archive;
+    const fs::path store = StoreOf(announced);
     Say(fmt::format("sluice: writing the stream {}{}", Quoted(announced.stream),
                     has_archive ? ", for " + Quoted(store.native()) : ""));
     if (has_archive) archives_.Add(announced.stream, store);
@@ -178,8 +177,24 @@ class Attendant {
       if (streams_.contains(stream)) continue;
       if (std::ranges::none_of(launch::EntriesStartingWith(announced.notes_folder, "launch-"),
                                writes))
-        Adopt(announced);
+        Adopt(announced, HasWorkForArchive(announced));
     }
+  }
+
+  [[nodiscard]] fs::path StoreOf(const netcdf::Announcement& announced) const {
+    return fs::path(settings_.archives) / announced.archive;
+  }
+
+  // A stream that this launch has only opened may have gone to an earlier launch's folder.
+  [[nodiscard]] bool HasWorkForArchive(const netcdf::Announcement& announced) const {
+    if (settings_.archives.empty()) return false;
+    if (std::error_code unknown; fs::exists(StoreOf(announced), unknown) || unknown) return true;
+    const std::string group = netcdf::ArchiveGroupOf(settings_.archive_options);
+    const Result<ClusterStatus> status = client_.GetStatus(settings_.patience);
+    return !status || std::ranges::any_of(status->buffers, [&](const BufferStatus& step) {
+      return step.stream == announced.stream &&
+             std::ranges::count(step.lagging, group, &LaggingGroup::name) > 0;
+    });
   }
 
   [[nodiscard]] Status EndStreams() {
@@ -298,7 +313,7 @@ Result<netcdf::Settings> NetcdfLaunch::SettingsFor(const std::string& run) const
     settings.cluster_file = fs::absolute(FindClusterFile(cluster_file_));
   }
   std::vector<std::string> groups = consumers_;
-  const std::string archives_group = ArchiveGroupOf(settings.archive_options);
+  const std::string archives_group = netcdf::ArchiveGroupOf(settings.archive_options);
   if (!archive_.empty()) groups.push_back(archives_group + ":1");
   for (const std::string& typed : groups) {
     const Result<ConsumerGroup> group = ParseGroup(typed);

@@ -447,17 +447,18 @@ Status Channel::Open(const Decision& decision) {
     return {};
   }
   const bool is_first = notes_.legs().size() == 1 && notes_.all().empty();
-  const Leg leg{
-      .mark = dataset::ChecksumOfText(DrawRunName()),
-      .stands_to = decision.stands_to,
-      .stream = address_.stream,
-      .launch = launch(),
-      .cluster = sight->cluster,
-      .life = sight->life,
-      .epoch = epoch_,
-      .archive = address_.store,
-      .names_archive = std::ranges::count(settings.consumers, "archive", &ConsumerGroup::name) > 0,
-      .owed = decision.owed};
+  const Leg leg{.mark = dataset::ChecksumOfText(DrawRunName()),
+                .stands_to = decision.stands_to,
+                .stream = address_.stream,
+                .launch = launch(),
+                .cluster = sight->cluster,
+                .life = sight->life,
+                .epoch = epoch_,
+                .archive = address_.store,
+                .names_archive =
+                    std::ranges::count(settings.consumers, ArchiveGroupOf(settings.archive_options),
+                                       &ConsumerGroup::name) > 0,
+                .owed = decision.owed};
   // Otherwise a power cut could bring back notes that it makes void, or disown its steps.
   return health_ =
              notes_.Append({leg}).and_then([&] { return is_first ? Status() : notes_.Sync(); });

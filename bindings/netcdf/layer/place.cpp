@@ -89,8 +89,9 @@ Result<std::optional<Place>> Place::Of(Process& process, const fs::path& given, 
     if (place.stub_.path != path) place.found_at_ = path;
     return place;
   }
-  // A copy of a run's folder must not rewind the original's stream.
-  if (stub->path != path) {
+  // A copy of a run's folder must not rewind the original's stream. A link may be left in its
+  // place.
+  if (stub->path != path && stub->path != given) {
     return Fail(Code::kConflict,
                 "it is a moved or copied stub of {}, and can be changed only there. Have the "
                 "program create a new file",

@@ -42,6 +42,15 @@ std::string NameOfAnnouncement(const std::string& stream, bool puts) {
 
 }  // namespace
 
+std::string ArchiveGroupOf(const std::vector<std::string>& options) {
+  constexpr std::string_view kJoined = "--group=";
+  for (std::size_t place = 0; place < options.size(); ++place) {
+    if (options[place].starts_with(kJoined)) return options[place].substr(kJoined.size());
+    if (options[place] == "--group" && place + 1 < options.size()) return options[place + 1];
+  }
+  return "archive";
+}
+
 const Rule* Settings::RuleFor(const fs::path& absolute) const {
   const auto found =
       std::ranges::find_if(rules, [&](const Rule& rule) { return rule.Matches(absolute, folder); });

@@ -16,6 +16,9 @@ namespace sluice::netcdf {
 inline constexpr std::array kLaunchVariables{"SLUICE_NETCDF", "OMPI_SLUICE_NETCDF",
                                              "SLURM_SLUICE_NETCDF"};
 
+// The group that `sluice archive` is, with those options.
+[[nodiscard]] std::string ArchiveGroupOf(const std::vector<std::string>& options);
+
 struct Settings {
   std::string launch;  // Unlike the run's name, it is never used again.
   std::string run;
