@@ -425,17 +425,15 @@ Status Export(const fs::path& folder, const std::set<std::string>& streams,
   }
   const Result<Connected> connected = Connect(options);
   if (!connected) return Fail(connected.error());
-  return launch::CreateFolders(folder)
-      .and_then([&] { return SyncFolder(folder / ".."); })
-      .and_then([&] {
-        const auto run = [&](std::function<Status()> check_lead) {
-          return Exporter(folder, streams, options, *connected, std::move(check_lead)).Run();
-        };
-        if (!options.part.Leads()) return run([] { return Status(); });
-        return ExportLock::Take(folder, options.patience).and_then([&](const ExportLock& lock) {
-          return run([&] { return lock.Check(); });
-        });
-      });
+  return CreateLastingFolder(folder).and_then([&] {
+    const auto run = [&](std::function<Status()> check_lead) {
+      return Exporter(folder, streams, options, *connected, std::move(check_lead)).Run();
+    };
+    if (!options.part.Leads()) return run([] { return Status(); });
+    return ExportLock::Take(folder, options.patience).and_then([&](const ExportLock& lock) {
+      return run([&] { return lock.Check(); });
+    });
+  });
 }
 
 }  // namespace sluice::archive

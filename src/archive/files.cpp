@@ -10,6 +10,7 @@
 
 #include "archive/fence.h"
 #include "io/descriptor.h"
+#include "launch/data_folder.h"
 #include "wire/settings_file.h"
 
 namespace sluice::archive {
@@ -77,6 +78,15 @@ Status SyncFolder(const fs::path& folder) {
   // Some network file systems make names last by themselves, and refuse the call.
   if (file && (::fsync(file.get()) == 0 || errno == EINVAL)) return {};
   return Fail(wire::FileError("sync", folder, errno));
+}
+
+Status CreateLastingFolder(const fs::path& folder) {
+  std::error_code error;
+  const fs::path above = fs::absolute(folder, error).parent_path();
+  const bool is_rooted = error || fs::exists(above, error) || above == above.root_path();
+  return (is_rooted ? Status() : CreateLastingFolder(above))
+      .and_then([&] { return launch::CreateFolders(folder); })
+      .and_then([&] { return SyncFolder(folder / ".."); });
 }
 
 Status Remove(const fs::path& path) {

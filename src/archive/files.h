@@ -14,6 +14,8 @@ namespace sluice::archive {
   return Save(path, as_bytes(std::span(text)));
 }
 [[nodiscard]] Status SyncFolder(const std::filesystem::path& folder);
+// With those above it that are missing. The names of all these, and its own, last.
+[[nodiscard]] Status CreateLastingFolder(const std::filesystem::path& folder);
 // With all that is in it.
 [[nodiscard]] Status Remove(const std::filesystem::path& path);
 

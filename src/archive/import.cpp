@@ -118,10 +118,11 @@ class StreamImport {
   using Place = std::map<Step, Index::Entry>::const_iterator;
 
   Status Begin() {
-    Result<core::Epoch> epoch = LookAtStream(context_, name_).and_then([&](const StreamNow& now) {
-      if (choices_.restore) TakeReleased(now);
-      return DropDamaged(now).and_then([&] { return BringRecord(now); });
-    });
+    Result<core::Epoch> epoch =
+        LookAtStream(context_, name_, saved_).and_then([&](const StreamNow& now) {
+          if (choices_.restore) TakeReleased(now);
+          return DropDamaged(now).and_then([&] { return BringRecord(now); });
+        });
     if (!epoch && EndsTheImport(epoch.error())) return Fail(epoch.error());
     if (!epoch && epoch.error().code == Code::kDataLost && Rewind({}, epoch.error())) return {};
     if (!epoch) {
@@ -143,8 +144,14 @@ class StreamImport {
     const Timeout patience = context_.options.patience;
     if (Status judged = JudgeSteps(now); !judged) return Fail(judged.error());
     if (verdicts_.is_of_other_run) return now.image.epoch;
+    if (verdicts_.outdated_from) {
+      return Fail(Code::kDataLost,
+                  "the cluster has lost a rewind that the folder knows of, so what it has had from "
+                  "step {} on is of an earlier attempt{}",
+                  *verdicts_.outdated_from, choices_.restore ? "" : "; give --restore");
+    }
     wire::ImportStream record = RecordToImport();
-    if (choices_.restore && now.image.awaits_writer && saved_.cluster == context_.cluster) {
+    if (choices_.restore && now.image.awaits_writer && verdicts_.is_own) {
       const Result<core::Life> life = context_.calls.LifeOf(name_, patience);
       if (!life) return Fail(life.error());
       if (*life == saved_.life) record.exported_in = saved_.epoch;
@@ -152,7 +159,7 @@ class StreamImport {
     Result<core::Epoch> epoch = context_.calls.Import(name_, now.image.epoch, record, patience);
     if (!epoch || !record.exported_in || verdicts_.unsaved.empty()) return epoch;
     // The record may have shown the cluster that it has lost less.
-    return LookAtStream(context_, name_)
+    return LookAtStream(context_, name_, saved_)
         .and_then([&](const StreamNow& later) { return JudgeSteps(later); })
         .map([&] { return *epoch; });
   }
@@ -276,14 +283,15 @@ class StreamImport {
     for (Place place = saved_.steps.begin(); !IsPastLast(place); ++place) {
       steps.push_back(place->first);
     }
-    return {SourceOf(saved_), core::PortableRecord(record),
-            std::move(steps), IsLetOff(),
-            OwedEnd(),        choices_.keep_open && context_.options.part.Leads()};
+    return {.source = SourceOf(saved_),
+            .record = core::PortableRecord(record),
+            .steps = std::move(steps),
+            .may_drop_news = IsLetOff(),
+            .owed_end = OwedEnd(),
+            .keeps_open = choices_.keep_open && context_.options.part.Leads()};
   }
 
-  [[nodiscard]] bool IsLetOff() const {
-    return choices_.skip_gaps || saved_.cluster == context_.cluster;
-  }
+  [[nodiscard]] bool IsLetOff() const { return choices_.skip_gaps || verdicts_.is_own; }
 
   // As in wire::ImportStream.
   [[nodiscard]] Step OwedEnd() const {
@@ -327,7 +335,7 @@ class StreamImport {
 
   Status NoteGap(Error error) {
     if (error.code == Code::kAborted) {
-      const Result<StreamNow> now = LookAtStream(context_, name_);
+      const Result<StreamNow> now = LookAtStream(context_, name_, saved_);
       if (!now && EndsTheImport(now.error())) return Fail(now.error());
       if (now && WasAbortedAsGap(now->record, at_->first)) error = AbortedAsGap();
     }
@@ -366,7 +374,7 @@ class StreamImport {
           const std::string what = LeftOut(*first);
           const Error advice{Code::kConflict,
                              "give --restore to put them, or delete them with `sluice prune`"};
-          if (saved_.cluster == context_.cluster) {
+          if (verdicts_.is_own) {
             shortfall_.Note(what, advice);
           } else if (context_.options.part.Leads()) {
             context_.options.tell(fmt::format("Note: {}: {}", what, advice.message));

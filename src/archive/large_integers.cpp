@@ -49,11 +49,12 @@ Result<bool> HasLargeIntegers(const OpenStep& step, const Manifest& manifest, st
   if (!HasStatistics(array) || packing::TypeAsRead(array) != array.dtype) {
     return ReadForLargeIntegers(step, manifest, number, is_signed, patience);
   }
-  return step.GetStatistics(std::array{Region{array.name}}, patience)
-      .map([&](const std::vector<Statistics>& held) {
-        return IsLarge(held.front().integer_minimum, is_signed) ||
-               IsLarge(held.front().integer_maximum, is_signed);
-      });
+  const auto has_large = [&](const Statistics& part) {
+    return IsLarge(part.integer_minimum, is_signed) || IsLarge(part.integer_maximum, is_signed);
+  };
+  return GetStatisticsInParts(step, array, patience).map([&](const std::vector<Statistics>& parts) {
+    return std::ranges::any_of(parts, has_large);
+  });
 }
 
 void HideMarks(ArraySpec& stored) {

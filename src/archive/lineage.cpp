@@ -1,10 +1,12 @@
 #include "archive/lineage.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/receipts.h"
 #include "archive/record_json.h"
 #include "archive/rewound_steps.h"
+#include "core/streams/attempts.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
 
@@ -27,10 +29,8 @@ std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
 }
 
 std::optional<core::Attempt> ExportedIn(const Lineage& lineage, Step step) {
-  const Index::Stream& saved = lineage.saved;
-  if (saved.cluster != lineage.context.cluster || !saved.steps.at(step).attempt)
-    return std::nullopt;
-  return saved.record.epochs.attempt;
+  if (!lineage.IsOwn() || !lineage.saved.steps.at(step).attempt) return std::nullopt;
+  return lineage.KnownAttempt();
 }
 
 // For a number that the cluster has used. The import itself refuses another step under a saved
@@ -61,8 +61,10 @@ std::vector<core::Ancestor> AncestorsAfterImport(const Index::Stream& saved) {
   return ancestors;
 }
 
-Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name) {
-  Result<wire::StreamImage> image = context.calls.Read({name}, context.options.patience);
+Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::string& name,
+                               const Index::Stream& saved) {
+  Result<wire::StreamImage> image =
+      context.calls.Read({.stream = name, .seen = saved.landmark}, context.options.patience);
   if (!image) return Fail(image.error());
   if (image->record.empty()) return StreamNow{std::move(*image)};
   return core::OpenRecord(image->record).map([&](core::Stream record) {
@@ -77,6 +79,42 @@ const Index::Rewound* FindRewound(const Index::Stream& saved, Step step) {
   return found != saved.rewound.end() ? &*found : nullptr;
 }
 
+bool Lineage::IsOwn() const { return saved.cluster == context.cluster; }
+
+core::Attempt Lineage::KnownAttempt() const {
+  const core::Epochs& epochs = saved.record.epochs;
+  if (!IsOwn() || now.image.has_passed) return epochs.attempt;
+  return core::LastCommonAttempt(epochs, now.record.epochs);
+}
+
+std::optional<Step> Lineage::RewoundUnknownFrom() const {
+  const core::Attempt known = KnownAttempt();
+  if (known == saved.record.epochs.attempt) return std::nullopt;
+  return core::FirstDiscardedSince(saved.record, known);
+}
+
+std::optional<Step> Lineage::FirstOutdated() const {
+  const std::optional<Step> from = RewoundUnknownFrom();
+  if (!from) return std::nullopt;
+  const core::Attempt known = KnownAttempt();
+  // A rewind here has done away with the others.
+  const Step end = known < now.record.epochs.attempt ? core::FirstDiscardedSince(now.record, known)
+                                                     : kMaxStep + 1;
+  const core::EndedSteps& ended = now.record.history;
+  std::optional<Step> freed = ended.freed.FirstFrom(*from);
+  while (freed && saved.record.history.freed.Has(*freed)) {
+    freed = ended.freed.FirstFrom(saved.record.history.freed.FirstAbsentFrom(*freed));
+  }
+  Step first = freed.value_or(end);
+  const auto live = std::ranges::lower_bound(now.image.steps, *from, {}, &wire::StepImage::step);
+  if (live != now.image.steps.end()) first = std::min(first, live->step);
+  return first < end ? std::optional(first) : std::nullopt;
+}
+
+bool Lineage::NeverHad(Step step) const {
+  return RewoundUnknownFrom().value_or(kMaxStep + 1) <= step && !ImportedIn(*this, step);
+}
+
 std::optional<core::Attempt> Lineage::BeganIn() const {
   const wire::StreamImage& image = now.image;
   const auto epoch = image.origin_epoch ? image.origin_epoch : image.earlier_origin;
@@ -88,7 +126,7 @@ std::optional<core::Attempt> Lineage::BeganIn() const {
 std::optional<core::Attempt> Lineage::HadIn(Step step) const {
   std::optional<core::Attempt> exported_in = ExportedIn(*this, step);
   const Index::Rewound* const old = FindRewound(saved, step);
-  if (exported_in && old != nullptr) exported_in = old->entry.attempt;
+  if (exported_in && old != nullptr) exported_in = std::min(exported_in, old->entry.attempt);
   return std::max(exported_in, ImportedIn(*this, step));
 }
 
@@ -96,11 +134,10 @@ std::optional<core::Attempt> Lineage::DiscardedAt(Step step) const {
   const core::Epochs& epochs = now.record.epochs;
   const std::optional<core::Attempt> had_in = epochs.attempt > 0 ? HadIn(step) : std::nullopt;
   if (!had_in) return std::nullopt;
-  core::Attempt began = epochs.attempt - epochs.rewinds.size();
-  for (const core::PastRewind& rewind : epochs.rewinds) {
+  for (const core::PastRewind& rewind : core::RewindsSince(epochs, *had_in)) {
     const std::optional<Step> from =
         rewind.kind == core::RewindKind::kRestore ? rewind.written_from : rewind.first;
-    if (++began > *had_in && from && *from <= step) return began;
+    if (from && *from <= step) return core::AttemptBegunBy(epochs, rewind);
   }
   return std::nullopt;
 }
@@ -126,6 +163,7 @@ std::optional<Step> Lineage::DiscardedFrom(Step step) const {
 bool Lineage::WasAborted(Step step) const {
   if (now.record.history.rewound_aborts.empty() && saved.record.history.rewound_aborts.empty())
     return false;
+  if (NeverHad(step) && FindRewound(saved, step) == nullptr) return false;
   if (const auto had_in = HadIn(step)) return WasAbortedAndRewound(step, *had_in, now.record);
   const Index::Rewound* const old = FindRewound(saved, step);
   return old != nullptr && WasAbortedAndRewound(step, old->entry.attempt.value_or(0), saved.record);
@@ -138,7 +176,7 @@ bool Lineage::WasImportedAndForgotten() const {
 }
 
 bool Lineage::IsOfOtherRun() const {
-  if (saved.cluster == context.cluster || BeganIn()) return false;
+  if (IsOwn() || BeganIn()) return false;
   for (const auto& [step, entry] : saved.steps) {
     if (!entry.fingerprint) continue;
     if (ReceiptOf(*this, step)) return false;
@@ -147,6 +185,29 @@ bool Lineage::IsOfOtherRun() const {
     return now.record.history.freed.Has(step);
   }
   return false;
+}
+
+std::optional<Step> Lineage::UsedByBoth() const {
+  const auto is_this_cluster = [&](const core::Ancestor& ancestor) {
+    return ancestor.cluster == ChecksumOfText(context.cluster);
+  };
+  const auto has_receipt = [&](Step step) { return ReceiptOf(*this, step).has_value(); };
+  if (IsOwn() || BeganIn() || std::ranges::any_of(saved.record.ancestors, is_this_cluster) ||
+      std::ranges::any_of(std::views::keys(saved.steps), has_receipt)) {
+    return std::nullopt;
+  }
+  const core::StepSet& there = saved.record.history.freed;
+  for (const wire::StepImage& live : now.image.steps) {
+    if (!live.is_imported && there.Has(live.step)) return live.step;
+  }
+  // A salvage forgets where writers began, but no other than an import could have put these.
+  const bool has_imported = now.image.origin_epoch || now.image.earlier_origin;
+  std::optional<Step> step = now.image.written_from;
+  if (!step && !has_imported && !now.image.has_learnt) step = 0;
+  while (step && !(there.Has(*step) && now.record.history.freed.Has(*step))) {
+    step = (there.Has(*step) ? now.record.history.freed : there).FirstFrom(*step);
+  }
+  return step;
 }
 
 std::optional<Lineage::Mixture> Lineage::FirstMixture() const {

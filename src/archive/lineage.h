@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "archive/step_import.h"
 
@@ -19,9 +20,10 @@ struct StreamNow {
   wire::StreamImage image;
   core::Stream record;
 };
+};
 
 [[nodiscard]] Result<StreamNow> LookAtStream(const StepImport::Context& context,
-                                             const std::string& name);
+                                             const std::string& name, const Index::Stream& saved);
 
 // If that one of `saved.steps` has been taken from the rewound ones.
 [[nodiscard]] const Index::Rewound* FindRewound(const Index::Stream& saved, Step step);
@@ -31,6 +33,18 @@ struct Lineage {
   const std::string& name;
   const Index::Stream& saved;
   const StreamNow& now;
+
+  // Whether this cluster exported it.
+  [[nodiscard]] bool IsOwn() const;
+  // The saved record's attempt, or the last before it if the cluster has lost the later ones.
+  [[nodiscard]] core::Attempt KnownAttempt() const;
+  // The first step that the rewinds which began those have discarded, if there are any.
+  [[nodiscard]] std::optional<Step> RewoundUnknownFrom() const;
+  // The first number from there on under which the cluster still has a step from before them, or
+  // has freed one where the folder has not.
+  [[nodiscard]] std::optional<Step> FirstOutdated() const;
+  // Whether that saved step came after them, and no import has brought it.
+  [[nodiscard]] bool NeverHad(Step step) const;
 
   // The attempt in which the stream took the saved record for its own, if it did.
   [[nodiscard]] std::optional<core::Attempt> BeganIn() const;
@@ -47,6 +61,8 @@ struct Lineage {
   [[nodiscard]] bool WasImportedAndForgotten() const;
   // Whether the folder is a stranger to the stream, which has used its first step's number.
   [[nodiscard]] bool IsOfOtherRun() const;
+  // If it is a stranger: a number that a writer has used here, and that its record has freed.
+  [[nodiscard]] std::optional<Step> UsedByBoth() const;
 
   struct Mixture {
     Step saved = 0;    // Would be put,

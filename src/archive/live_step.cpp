@@ -1,5 +1,7 @@
 #include "archive/live_step.h"
 
+#include <algorithm>
+
 #include "archive/requests.h"
 #include "client/archive_calls.h"
 #include "geometry/box.h"
@@ -42,6 +44,33 @@ Result<OpenStep> Observe(const Client& client, const LiveStep& live, Timeout pat
         if (opened.value().fingerprint() == live.fingerprint) return opened.value();
         return Fail(Code::kRewound, "it was put anew");
       });
+}
+
+Result<std::vector<Statistics>> GetStatisticsInParts(const OpenStep& step, const ArraySpec& array,
+                                                     Timeout patience) {
+  if (geometry::Elements(array.shape) <= kMaxChunkElements)
+    return step.GetStatistics(std::array{Region{array.name}}, patience);
+  Box whole{array.shape, array.shape};
+  std::ranges::fill(whole.start, 0);
+  std::vector<Statistics> parts;
+  for (std::vector<Box> left{whole}; !left.empty();) {
+    Box& box = left.back();
+    if (geometry::Elements(box.count) > kMaxChunkElements) {
+      std::size_t axis = 0;
+      while (box.count[axis] == 1) ++axis;
+      Box first = box;
+      first.count[axis] /= 2;
+      box.start[axis] += first.count[axis];
+      box.count[axis] -= first.count[axis];
+      left.push_back(std::move(first));
+      continue;
+    }
+    const auto held = step.GetStatistics(std::array{Region{array.name, box}}, patience);
+    if (!held) return Fail(held.error());
+    parts.push_back(held->front());
+    left.pop_back();
+  }
+  return parts;
 }
 
 Result<std::set<std::size_t>> GetChunks(const OpenStep& step, const Manifest& manifest,

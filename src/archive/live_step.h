@@ -3,6 +3,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "archive/chunks.h"
 #include "sluice/client.h"
@@ -27,6 +28,11 @@ struct LiveStep {
 [[nodiscard]] Result<std::set<std::size_t>> GetChunks(const OpenStep& step,
                                                       const Manifest& manifest, const Batch& batch,
                                                       ByteSpan buffer, Timeout patience);
+
+// Of parts that cover the array. Each is no larger than a batch, and has all the patience.
+[[nodiscard]] Result<std::vector<Statistics>> GetStatisticsInParts(const OpenStep& step,
+                                                                   const ArraySpec& array,
+                                                                   Timeout patience);
 
 // An archive hears of the doubt from its Next, and an export carries it with the step.
 [[nodiscard]] Result<OpenStep> OpenThoughInDoubt(const Observer& observer, Step step,

@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "archive/live_step.h"
 #include "archive/storage.h"
 #include "archive/time/clock.h"
 #include "geometry/box.h"
@@ -89,11 +90,14 @@ Result<std::map<std::string, Times>> ExamineTimes(
   for (const Scale& scale : ScalesIn(step.declaration())) {
     const ArraySpec& array = *scale.array;
     if (!wanted(array.name) || !HasStatistics(array)) continue;
-    const auto held = step.GetStatistics(std::array{Region{array.name}}, patience);
+    const auto held = GetStatisticsInParts(step, array, patience);
     if (!held) return Fail(held.error());
     Times& found = times[array.name];
-    found.misses_some = held->front().count < geometry::Elements(array.shape);
-    if (scale.SuitsNumpy(held->front())) continue;
+    std::uint64_t count = 0;
+    for (const Statistics& part : *held) count += part.count;
+    found.misses_some = count < geometry::Elements(array.shape);
+    if (std::ranges::all_of(*held, [&](const Statistics& part) { return scale.SuitsNumpy(part); }))
+      continue;
     found.plain_units = PlainUnits(scale.units);
   }
   return times;

@@ -11,16 +11,6 @@
 namespace sluice::archive {
 namespace {
 
-std::optional<Step> FirstMissing(const Index::Stream& saved, const StreamNow& now) {
-  for (const auto& [step, entry] : saved.steps) {
-    const auto live = std::ranges::find(now.image.steps, step, &wire::StepImage::step);
-    const bool has =
-        now.record.history.freed.Has(step) || (live != now.image.steps.end() && live->complete);
-    if (entry.fingerprint && !has) return step;
-  }
-  return std::nullopt;
-}
-
 // Then an export can mend its copy.
 bool HasWhole(const StreamNow& now, Step step) {
   const auto live = std::ranges::find(now.image.steps, step, &wire::StepImage::step);
@@ -35,18 +25,37 @@ bool WasFreedUnread(const core::Stream& record, Step step) {
 }
 
 // Whether the stream's attempts go on from those of the saved record.
-bool SharesHistory(const Lineage& lineage) {
-  return lineage.saved.cluster == lineage.context.cluster || lineage.BeganIn();
+bool SharesHistory(const Lineage& lineage) { return lineage.IsOwn() || lineage.BeganIn(); }
+
+// The first saved step that the cluster can neither give nor has freed, or an outdated one before
+// that. With neither, a salvaged stream goes on from its end.
+std::optional<Step> WhereToRewind(const Lineage& lineage) {
+  const auto& [context, name, saved, now] = lineage;
+  const std::optional<Step> outdated = lineage.FirstOutdated();
+  for (const auto& [step, entry] : saved.steps) {
+    if (entry.fingerprint && !now.record.history.freed.Has(step) && !HasWhole(now, step))
+      return std::min(step, outdated.value_or(step));
+  }
+  if (outdated) return outdated;
+  const std::optional<core::Loss>& loss = now.record.loss;
+  if (!loss || loss->resumed_at || !SharesHistory(lineage)) return std::nullopt;
+  const Step saved_end =
+      std::max(saved.record.End(), saved.steps.empty() ? 0 : saved.steps.rbegin()->first + 1);
+  // The rewind would open it, and the folder cannot close it again.
+  if (now.record.closed() && now.image.end > saved_end) return std::nullopt;
+  // The disks may lack the last steps that the folder shows to have been read.
+  const bool was_rewound = lineage.KnownAttempt() < now.record.epochs.attempt;
+  return std::min(std::max(now.image.end, was_rewound ? 0 : saved.record.End()), kMaxStep);
 }
 
 // The rewind will fence the stream's writers, so none may be running.
 Result<StreamNow> LookWithoutWriters(const StepImport::Context& context, const std::string& name,
-                                     const Verdicts& verdicts) {
-  Result<StreamNow> now = LookAtStream(context, name);
+                                     const Index::Stream& saved, const Verdicts& verdicts) {
+  Result<StreamNow> now = LookAtStream(context, name, saved);
   if (!now || !now->image.has_live_writer || verdicts.is_closed) return now;
   const Timeout patience = context.options.patience;
   const auto await_answer = [&]() -> Status {
-    now = LookAtStream(context, name);
+    now = LookAtStream(context, name, saved);
     if (!now) return Fail(now.error());
     if (!now->image.calls_writers) return {};
     return Fail(Code::kNotYet, "its writer may still run: stop the model, or give a longer --wait");
@@ -67,9 +76,14 @@ struct Discards {
 // What a rewind to `first` would discard, if an export could save none of it.
 Result<Discards> Discarded(const Lineage& lineage, Step first) {
   const auto& [context, name, saved, now] = lineage;
+  const Index::Entry seen{.attempt = lineage.KnownAttempt()};
+  const Step replaced_from = lineage.FirstOutdated().value_or(kMaxStep + 1);
   Discards discarded;
   for (const wire::StepImage& live : now.image.steps) {
     if (live.step < first || (!live.complete && !live.has_puts)) continue;
+    // One of a later era may have been put since the cluster went back.
+    if (live.step >= replaced_from && core::EraOf(live.put_in) == core::EraOf(saved.epoch))
+      continue;
     const auto entry = saved.steps.find(live.step);
     if (entry == saved.steps.end() || entry->second.fingerprint != live.fingerprint) {
       if (!live.is_lost) {
@@ -82,15 +96,14 @@ Result<Discards> Discarded(const Lineage& lineage, Step first) {
     discarded.saved.push_back({name, live.step, live.fingerprint});
   }
   // Consumers would be told to discard results that they could not make again.
-  const core::StepSet& freed = now.record.history.freed;
+  core::EndedSteps ended = now.record.history;
+  if (first <= replaced_from && replaced_from <= kMaxStep) ended = saved.record.history;
+  const core::StepSet& freed = ended.freed;
   for (auto step = freed.FirstFrom(first); step; step = freed.FirstFrom(*step + 1)) {
-    if (now.record.history.aborted.contains(*step) || now.record.history.given_up.contains(*step))
-      continue;
-    if (WasFreedUnread(saved.record, *step) &&
-        !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record))
-      continue;
+    if (ended.aborted.contains(*step) || ended.given_up.contains(*step)) continue;
+    if (WasFreedUnread(saved.record, *step) && !WasRewound(*step, seen, now.record)) continue;
     if (saved.released.contains(*step) && SharesHistory(lineage) &&
-        !WasRewound(*step, {.attempt = saved.record.epochs.attempt}, now.record)) {
+        !WasRewound(*step, seen, now.record)) {
       discarded.saved.push_back({name, *step, saved.released.at(*step).fingerprint.value()});
       continue;
     }
@@ -111,9 +124,10 @@ std::vector<Step> ReleasedAndRewound(const Lineage& lineage) {
   const auto& [context, name, saved, now] = lineage;
   std::vector<Step> steps;
   if (!SharesHistory(lineage)) return steps;
+  const core::Attempt known = lineage.KnownAttempt();
   for (const Step step : std::views::keys(saved.released)) {
-    if (WasRewound(step, {.attempt = saved.record.epochs.attempt}, now.record) &&
-        !WasDiscarded(step, saved.record.epochs.attempt, now.record.epochs)) {
+    if (WasRewound(step, {.attempt = known}, now.record) &&
+        !WasDiscarded(step, known, now.record.epochs)) {
       steps.push_back(step);
     }
   }
@@ -123,9 +137,9 @@ std::vector<Step> ReleasedAndRewound(const Lineage& lineage) {
 Result<Step> RewindToRestore(StepImport::Context& context, const std::string& name,
                              const Index::Stream& saved, const Verdicts& verdicts,
                              std::optional<Step> lost, bool skips_gaps) {
-  Result<StreamNow> now = LookWithoutWriters(context, name, verdicts);
+  Result<StreamNow> now = LookWithoutWriters(context, name, saved, verdicts);
   if (!now) return Fail(now.error());
-  const std::optional<Step> first = lost ? lost : FirstMissing(saved, *now);
+  const std::optional<Step> first = lost ? lost : WhereToRewind({context, name, saved, *now});
   if (!first) return Fail(Code::kConflict, "it lacks none of the folder's steps");
   if (verdicts.discarded && verdicts.discarded->first <= *first) {
     return Fail(Code::kConflict, "the folder's steps from {} on have been rewound: {}",
@@ -145,7 +159,9 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
           Code::kConflict,
           "the folder lacks its step {}, which has been {}. Give --skip-gaps to restore the "
           "others, and consumers are then told of the loss",
-          step, now->record.history.freed.Has(step) ? "freed" : "lost");
+          step,
+          now->record.history.freed.Has(step) || saved.record.history.freed.Has(step) ? "freed"
+                                                                                      : "lost");
     }
     // It may be the folder's copy that is lost, which no rewind mends.
     if (lost) discarded->saved.push_back({name, *lost, saved.steps.at(*lost).fingerprint.value()});
@@ -169,7 +185,7 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
       damaged.insert(step.step);
     }
     if (checked.size() == before) break;
-    now = LookWithoutWriters(context, name, verdicts);
+    now = LookWithoutWriters(context, name, saved, verdicts);
     if (!now) return Fail(now.error());
   }
   for (auto step = verdicts.unsaved.FirstFrom(*first);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "archive/receipts.h"
+#include "core/streams/attempts.h"
 #include "core/streams/news.h"
 
 namespace sluice::archive {
@@ -63,10 +64,9 @@ bool IsReplaced(const Index::Stream& saved, const Index::Rewound& old,
 // The attempt that began with the first rewind of which WasDiscarded speaks.
 std::optional<core::Attempt> FirstToDiscard(Step step, core::Attempt attempt,
                                             const core::Epochs& epochs) {
-  core::Attempt began = epochs.attempt - epochs.rewinds.size();
-  for (const core::PastRewind& rewind : epochs.rewinds) {
-    if (++began > attempt && rewind.first <= step && rewind.kind != core::RewindKind::kRestore)
-      return began;
+  for (const core::PastRewind& rewind : core::RewindsSince(epochs, attempt)) {
+    if (rewind.first <= step && rewind.kind != core::RewindKind::kRestore)
+      return core::AttemptBegunBy(epochs, rewind);
   }
   return std::nullopt;
 }

@@ -26,13 +26,12 @@ Result<Manifest> ReadStepAt(const fs::path& place, std::uint64_t fingerprint) {
 }
 
 Status Move(const fs::path& from, const fs::path& to) {
-  return launch::CreateFolders(to.parent_path())
+  return CreateLastingFolder(to.parent_path())
       .and_then([&]() -> Status {
         if (::rename(from.c_str(), to.c_str()) == 0) return {};
         return Fail(wire::FileError("create", to, errno));
       })
-      .and_then([&] { return SyncFolder(to.parent_path()); })
-      .and_then([&] { return SyncFolder(to.parent_path().parent_path()); });
+      .and_then([&] { return SyncFolder(to.parent_path()); });
 }
 
 }  // namespace

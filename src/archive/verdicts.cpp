@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/attempts.h"
 #include "core/streams/beginnings.h"
 
 namespace sluice::archive {
@@ -28,9 +29,8 @@ core::Attempt LastAttemptOf(const Index::Stream& saved) {
 std::optional<Error> Objection(const Lineage& lineage, const ImportChoices& choices,
                                core::Attempt attempt) {
   // A writer's steps would show, had a salvage or another rewind not dropped them.
-  const core::Epochs& epochs = lineage.now.record.epochs;
   const auto since =
-      std::views::reverse(epochs.rewinds) | std::views::take(epochs.attempt - attempt + 1);
+      std::views::reverse(core::RewindsSince(lineage.now.record.epochs, attempt - 1));
   const bool may_be_replaced =
       (lineage.now.record.loss && attempt <= lineage.now.image.attempt_at_salvage) ||
       std::ranges::any_of(since | std::views::drop(1), &core::PastRewind::was_followed);
@@ -65,6 +65,7 @@ std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportCho
     const bool is_aborted = history.aborted.contains(step);
     if (!is_aborted && (!choices.restore || !history.freed.Has(step))) continue;
     if (!lineage.HadIn(step) || lineage.DiscardedAt(step)) continue;
+    if (is_aborted && lineage.NeverHad(step)) continue;
     ended[step] = is_aborted ? Verdicts::End::kAborted : Verdicts::End::kFreed;
     if (WasAbortedAsGap(lineage.now.record, step)) ended[step] = Verdicts::End::kAbortedAsGap;
   }
@@ -74,6 +75,11 @@ std::map<Step, Verdicts::End> EndedSteps(const Lineage& lineage, const ImportCho
 std::map<Step, Error> AbortedAndRewound(const Lineage& lineage) {
   std::map<Step, Error> aborted;
   for (const auto& [step, entry] : lineage.saved.steps) {
+    if (lineage.now.record.history.aborted.contains(step) && lineage.NeverHad(step)) {
+      aborted[step] = {Code::kDataLost,
+                       "the cluster has gone back to when an earlier step of that number was "
+                       "aborted. Rewind the stream to it, and restore again"};
+    }
     if (!entry.fingerprint || !entry.attempt || IsUsed(lineage.now, step)) continue;
     const Index::Rewound* const old = FindRewound(lineage.saved, step);
     if (!lineage.WasAborted(step)) continue;
@@ -116,7 +122,16 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
                 "this cluster has been given it before, and has since forgotten the stream, so its "
                 "consumers may have had these steps; give --restore to put them again");
   }
+  if (const auto step = choices.skip_gaps ? std::nullopt : lineage.UsedByBoth()) {
+    return Fail(
+        Code::kConflict,
+        "the folder seems to be another run's, since it has had a step {} and so has a "
+        "writer here. Import it where the stream is new, or give --skip-gaps to mix the two",
+        *step);
+  }
   Verdicts verdicts{FirstDiscarded(lineage, choices), EndedSteps(lineage, choices)};
+  verdicts.is_own = lineage.IsOwn();
+  verdicts.outdated_from = lineage.FirstOutdated();
   verdicts.began_with_folder = lineage.BeganIn().has_value();
   verdicts.is_of_other_run = !choices.skip_gaps && lineage.IsOfOtherRun();
   if (!choices.skip_gaps) verdicts.mixture = lineage.FirstMixture();
@@ -134,7 +149,8 @@ Result<Verdicts> Judge(const Lineage& lineage, const ImportChoices& choices) {
   const bool is_salvaged = loss && lineage.now.image.awaits_writer;
   // Disks that lost the record of its groups may have lost its close too.
   verdicts.was_reopened = is_salvaged && !loss->was_closed && lineage.saved.record.closed() &&
-                          !lineage.now.record.news.groups_lost_in;
+                          !lineage.now.record.news.groups_lost_in &&
+                          (lineage.now.image.has_passed || !verdicts.is_own);
   if (is_salvaged) verdicts.unsaved = UnsavedSteps(lineage, *loss);
   if (is_salvaged && loss->lacks_list) verdicts.unknown_from = FirstUnknown(lineage, *loss);
   core::StepSet gaps = lineage.now.record.gaps.ahead;

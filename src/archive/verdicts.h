@@ -30,6 +30,8 @@ struct Verdicts {
   bool was_closed = false;    // When the cluster lost steps, all of which the folder brings back.
   bool began_with_folder = false;  // An earlier import has given the stream its record.
   bool is_of_other_run = false;    // The import stops at its first step, and must change nothing.
+  bool is_own = false;             // As in Lineage.
+  std::optional<Step> outdated_from{};  // Likewise. Only a restore's rewind can do away with those.
   bool is_closed = false;  // As the import began. A writer that it still has counts as dead.
 };
 

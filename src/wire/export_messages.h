@@ -97,6 +97,7 @@ struct StreamImage {
   bool has_reader_in_mpi_job = false;    // See core::Resume.
   std::vector<LostSteps> losses{};
   std::optional<Step> first_discarded{};
+  bool has_learnt = false;  // It was in use when an import came, and so kept its own record.
 };
 
 }  // namespace sluice::wire

@@ -11,6 +11,7 @@
 #include "core/cluster/room.h"
 #include "core/ledger.h"
 #include "core/steps/moves.h"
+#include "core/streams/attempts.h"
 #include "core/sums.h"
 #include "node/replication/disk_copy.h"
 #include "protocol/declaration.h"
@@ -338,11 +339,9 @@ core::StagedStep Checker::WithCatalog(const core::State& state, core::StagedStep
 }
 
 void Checker::NoteRewinds(const std::string& name, const core::Stream& stream) {
-  core::Epoch epoch = stream.epochs.era + stream.epochs.attempt_at_era;
-  for (const core::PastRewind& rewind :
-       std::span(stream.epochs.rewinds)
-           .last(stream.epochs.attempt - stream.epochs.attempt_at_era)) {
-    history_.Begin(name, ++epoch, rewind.first);
+  const core::Epochs& epochs = stream.epochs;
+  for (const core::PastRewind& rewind : core::RewindsSince(epochs, epochs.attempt_at_era)) {
+    history_.Begin(name, epochs.era + core::AttemptBegunBy(epochs, rewind), rewind.first);
   }
 }
 

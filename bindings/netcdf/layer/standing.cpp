@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/archive_calls.h"
+#include "core/streams/attempts.h"
 #include "core/streams/portable.h"
 #include "dataset/records.h"
 
@@ -128,10 +129,8 @@ Standing StandingOf(const Notes& notes, const Sight& sight, Kinship kinship,
                     std::string_view launch, const std::function<bool(const Note&)>& is_archived) {
   Standing standing{.kinship = kinship};
   if (kinship != Kinship::kStranger) {
-    const core::Epochs& epochs = sight.record.epochs;
-    const core::Attempt unknown = epochs.attempt - AttemptKnown(notes, sight);
     for (const core::PastRewind& rewind :
-         epochs.rewinds | std::views::reverse | std::views::take(unknown)) {
+         core::RewindsSince(sight.record.epochs, AttemptKnown(notes, sight))) {
       if (rewind.kind == core::RewindKind::kRestore) continue;
       standing.rewound_from = std::min(standing.rewound_from, rewind.first);
       ++standing.rewinds;

@@ -31,15 +31,6 @@ Status CheckUnused(const fs::path& folder) {
   return {};
 }
 
-Status CreateLastingFolder(const fs::path& folder) {
-  std::error_code unknown;
-  const fs::path parent = folder.parent_path();
-  const bool has_parent = !parent.has_relative_path() || fs::exists(parent, unknown);
-  return (has_parent ? Status() : CreateLastingFolder(parent))
-      .and_then([&] { return launch::CreateFolders(folder); })
-      .and_then([&] { return SyncFolder(folder / ".."); });
-}
-
 // A prune has no cluster in which to see the lease, and locks may not span hosts.
 constexpr Timeout kTouchPeriod = 500ms;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/streams/attempts.h"
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
 
@@ -130,18 +131,20 @@ class Court {
     if (seen >= epochs.attempt) return {};
     ruling_.is_settled = true;
     DisagreeFromRewindsSince(seen);
-    const std::size_t unseen = epochs.attempt - seen;
+    const std::span<const core::PastRewind> unseen = core::RewindsSince(epochs, seen);
     // The oldest that the record has also stands for earlier ones, of whatever kinds.
-    if (unseen >= epochs.rewinds.size() && epochs.attempt > epochs.rewinds.size()) {
+    if (unseen.size() == epochs.rewinds.size() &&
+        core::AttemptEndedBy(epochs, unseen.front()) > 0) {
       // That goes by the stream's end, and a portable record lacks the live steps.
       core::Stream whole = view_.record;
       if (view_.image.end > 0) whole.history.freed.Add(view_.image.end - 1);
       return Rewind(core::FirstToDiscard(whole, seen, {hearing_.group, 0}), true);
     }
     Status status;
-    for (const core::PastRewind& rewind : std::span(epochs.rewinds).last(unseen)) {
+    for (const core::PastRewind& rewind : unseen) {
       // The rewinds that an export has brought came before its steps.
-      const bool is_brought = seen++ < core::AttemptOf(view_.image.origin_epoch.value_or(0));
+      const bool is_brought = core::AttemptEndedBy(epochs, rewind) <
+                              core::AttemptOf(view_.image.origin_epoch.value_or(0));
       auto spared = is_brought ? source_.exports.extract(view_.image.origin_source)
                                : decltype(source_.exports)::node_type();
       if (status) status = Follow(rewind, is_brought);

@@ -60,6 +60,14 @@ struct Subscriber {
   bool is_provisional = false;     // As in Subscribe.
 };
 
+// In place of when a group left, if that was in the cluster of an export. No call is so early.
+constexpr LogIndex kLeftElsewhere = 1;
+
+[[nodiscard]] inline bool HasLeftHere(const std::map<std::string, LogIndex>& left,
+                                      const std::string& group) {
+  return left.contains(group) && left.at(group) != kLeftElsewhere;
+}
+
 struct Subscriptions {
   std::map<std::string, Subscriber> groups;
   std::map<std::string, LogIndex> left;  // The last few groups that have, and when.

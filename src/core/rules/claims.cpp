@@ -33,6 +33,11 @@ Status Apply(StreamContext& context, const ClaimGroup& command) {
         [&] { context.stream.claims.emplace(command.group, command.claim); });
   }
   GroupClaim& standing = found->second;
+  // An import may have brought it since the caller looked.
+  if (standing.process == 0 && (!standing.binds || standing.folder == claim.folder)) {
+    standing = claim;
+    return {};
+  }
   if (standing.process != claim.process && standing.beat > seen_beat) {
     return Fail(Code::kConflict, "another archive has taken group {} of stream {}, for {}",
                 Quoted(group), Quoted(context.name), Quoted(standing.path));

@@ -52,7 +52,7 @@ Breach MissedStep(const Stream& stream, const Stream& record, bool is_repeat) {
   for (const auto& [name, exported] : record.subscriptions.groups) {
     const auto here = stream.subscriptions.groups.find(name);
     const bool is_here = here != stream.subscriptions.groups.end();
-    if (exported.terms.max_lag || stream.subscriptions.left.contains(name) ||
+    if (exported.terms.max_lag || HasLeftHere(stream.subscriptions.left, name) ||
         (is_here && is_repeat) || (is_here && here->second.terms.first_step)) {
       continue;
     }

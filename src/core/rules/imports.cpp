@@ -53,6 +53,22 @@ void LearnProgress(Stream& stream, const Stream& record) {
   }
 }
 
+// What has happened to a group here since stands.
+void LearnReaders(Stream& stream, const Stream& record) {
+  ImportLeavers(stream, record);
+  stream.claims.insert(record.claims.begin(), record.claims.end());
+  for (const auto& [name, scripts] : record.readers.scripts) {
+    if (!stream.news.groups.contains(name)) continue;
+    RankRuns<bool>& here = stream.readers.scripts[name];
+    for (const auto& [first, run] : scripts.runs) {
+      const bool was_displaced = run.value;
+      here.Change(first, run.end, [&](std::optional<bool> is_displaced) {
+        return std::optional(was_displaced || is_displaced.value_or(false));
+      });
+    }
+  }
+}
+
 // Then the export may be another run's, which owes this stream nothing.
 bool MeetsUsedNumber(const Stream& stream, const ImportStream& import) {
   if (import.steps.empty()) return false;
@@ -78,13 +94,19 @@ Status Apply(StreamContext& context, const ImportStream& import) {
                 Quoted(context.name));
   }
   takes ? TakeRecord(state, stream, *record, import) : LearnProgress(stream, *record);
+  const bool is_repeat = stream.news.learnt_from == import.source ||
+                         (stream.origin && stream.origin->source == import.source);
+  // The cluster that made the export may drop them, since it knows better.
+  if (!takes && !is_repeat && !import.may_drop_news) LearnReaders(stream, *record);
   if (!takes) stream.news.learnt_from = import.source;
   if (!takes && AwaitsWriter(stream) && import.exported_in == stream.loss.value().last_epoch) {
     NoteEndedBeforeLoss(stream, *record);
   }
-  if (!takes && AwaitsWriter(stream) &&
-      stream.loss.value().resumed_at.value_or(kMaxStep + 1) < EndOf(import)) {
-    NoteRestoredTo(stream, EndOf(import));
+  if (!takes && AwaitsWriter(stream)) {
+    // A restore that has no step to bring says no more of later ones than any other.
+    const std::optional<Step> resumed = stream.loss.value().resumed_at;
+    if (resumed && (*resumed < EndOf(import) || IsOnlyRestored(stream)))
+      NoteRestoredTo(stream, std::max(*resumed, EndOf(import)));
   }
   if (takes || import.owed_end == 0 || !MeetsUsedNumber(stream, import)) {
     stream.beginning.owed_end = import.owed_end;
@@ -366,6 +388,7 @@ void TakeRecord(const State& state, Stream& stream, const Stream& record,
                 const ImportStream& import) {
   if (record.epochs.attempt > 0) stream.ForgetWriters();
   CopyPortable(record, stream);
+  LearnReaders(stream, record);
   if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
   if (stream.loss) stream.loss->era = stream.epochs.era;
   stream.ending.Open();

@@ -5,6 +5,7 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/text.h"
+#include "core/streams/attempts.h"
 
 namespace sluice::core {
 namespace {
@@ -53,13 +54,12 @@ bool HasTakenEffect(const Stream& stream, Epoch epoch, const Rewind& rewind) {
   // Dormancy drops the tokens. The rewind that ended the caller's attempt came during its call.
   if (rewind.as_of >= stream.late.recalled_at || rewind.as_of < stream.life ||
       EraOf(epoch) != stream.epochs.era || epoch >= stream.epoch() ||
-      stream.epoch() - epoch > stream.epochs.rewinds.size() ||
       (stream.origin && stream.origin->epoch > epoch)) {
     return false;
   }
-  const PastRewind& ended_it =
-      stream.epochs.rewinds[stream.epochs.rewinds.size() - (stream.epoch() - epoch)];
-  return ended_it.token == Token{} && ended_it.first == rewind.first;
+  const PastRewind& ended_it = RewindsSince(stream.epochs, AttemptOf(epoch)).front();
+  return AttemptEndedBy(stream.epochs, ended_it) == AttemptOf(epoch) && ended_it.token == Token{} &&
+         ended_it.first == rewind.first;
 }
 
 bool Writes(const StreamCommand::Action& action) {

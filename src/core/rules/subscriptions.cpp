@@ -16,6 +16,7 @@
 #include "core/steps/waiting.h"
 #include "core/steps/workers.h"
 #include "core/streams/array_names.h"
+#include "core/streams/gaps.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -254,6 +255,8 @@ Status Apply(StreamContext& context, Subscribe& subscribe) {
   }
   next->changed_at = context.state.index;
   context.first_step = next->terms_from;
+  // One that steps have named has had the word of each loss.
+  if (!stream.news.groups.contains(name)) TellOfEarlierGaps(stream, name, next->first);
   NoteSubscriber(stream, {name, terms.ranks}, next->first);
   stream.subscriptions.left.erase(name);
   groups[name] = *std::move(next);
@@ -329,6 +332,14 @@ void RewindSubscriptions(Stream& stream, Step first) {
   }
 }
 
+void ImportLeavers(Stream& stream, const Stream& record) {
+  Subscriptions& here = stream.subscriptions;
+  for (const auto& [name, left_at] : record.subscriptions.left) {
+    if (!here.groups.contains(name) && here.left.size() < kMostLeaversNoted)
+      here.left.emplace(name, left_at);
+  }
+}
+
 void ImportSubscriptions(State& state, Stream& stream, const Stream& record, bool took_record) {
   const Subscriptions& portable = record.subscriptions;
   stream.subscriptions.sizes.NoteAll(portable.sizes);
@@ -340,10 +351,14 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
     }
   }
   if (took_record) {
-    for (const auto& [name, here] : stream.subscriptions.groups) EndRetirements(stream, name);
+    for (const auto& [name, here] : stream.subscriptions.groups) {
+      EndRetirements(stream, name);
+      NoteLatestRanks(stream, name, here.terms.ranks);
+    }
   }
   for (const auto& [name, exported] : portable.groups) {
-    if (stream.subscriptions.left.contains(name)) continue;
+    if (HasLeftHere(stream.subscriptions.left, name)) continue;
+    stream.subscriptions.left.erase(name);
     const auto [entry, is_new] = stream.subscriptions.groups.try_emplace(name, exported);
     Subscriber& subscriber = entry->second;
     subscriber.is_provisional &= exported.is_provisional;

@@ -18,6 +18,8 @@ namespace sluice::core {
 // Once a rewind has discarded the steps from `first` on.
 void RewindSubscriptions(Stream& stream, Step first);
 
+// Those that the record has as having left, unless they subscribe here.
+void ImportLeavers(Stream& stream, const Stream& record);
 // A group that has subscribed in this cluster keeps its terms, and one that has left stays away.
 void ImportSubscriptions(State& state, Stream& stream, const Stream& record, bool took_record);
 

@@ -91,6 +91,12 @@ void NoteStepsInDoubt(Stream& stream, Step lost, Step next) {
   TellOfGap(stream, lost, next, false);
 }
 
+void TellOfEarlierGaps(Stream& stream, const std::string& group, Step first) {
+  std::optional<Loss>& loss = stream.loss;
+  const std::optional<Step> gap = stream.gaps.passed.FirstFrom(first);
+  if (loss && gap && *gap < loss->FirstFor(group)) loss->earlier_for[group] = *gap;
+}
+
 void KeepGapsOfLoss(Stream& stream) {
   const std::optional<Loss>& loss = stream.loss;
   // The next loss covers one that nobody has resumed.

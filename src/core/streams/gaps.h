@@ -8,6 +8,8 @@
 // That one is `doubted`: consumers are told, but no restore fails for lack of it.
 #pragma once
 
+#include <string>
+
 #include "core/records/stream.h"
 
 namespace sluice::core {
@@ -20,6 +22,10 @@ void NoteNotImported(Stream& stream, Step step);
 void PassGaps(Stream& stream, Step next);
 // The steps from `lost` on may be gone, and the stream goes on with `next`.
 void NoteStepsInDoubt(Stream& stream, Step lost, Step next);
+
+// For a group that subscribes anew from `first` on. The stream's loss may be only the last of
+// several.
+void TellOfEarlierGaps(Stream& stream, const std::string& group, Step first);
 
 // Before its loss is replaced.
 void KeepGapsOfLoss(Stream& stream);

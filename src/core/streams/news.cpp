@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
-#include <span>
 
+#include "core/streams/attempts.h"
 #include "core/streams/gaps.h"
 #include "core/streams/origin.h"
 #include "core/streams/read_marks.h"
@@ -186,6 +186,7 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
     return;
   }
   KeepAsLeaver(stream.news, name, std::move(group->second));
+  if (stream.loss) stream.loss->earlier_for.erase(name);
   ForgetMarksOf(stream, name);
   stream.news.groups.erase(group);
 }
@@ -304,16 +305,14 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
 }
 
 Step FirstDiscardedSince(const Stream& stream, Attempt attempt) {
-  const std::size_t since =
-      std::min<std::size_t>(stream.epochs.attempt - attempt, stream.epochs.rewinds.size());
-  return std::ranges::min(std::span(stream.epochs.rewinds).last(since), {}, &PastRewind::first)
-      .first;
+  return std::ranges::min(RewindsSince(stream.epochs, attempt), {}, &PastRewind::first).first;
 }
 
 Step FirstToDiscard(const Stream& stream, Attempt attempt, const Consumer& consumer) {
   const Step first = FirstDiscardedSince(stream, attempt);
   const auto group = stream.news.groups.find(consumer.group);
-  if (stream.epochs.attempt - attempt < kKeptRewinds || group == stream.news.groups.end())
+  if (RewindsSince(stream.epochs, attempt).size() < kKeptRewinds ||
+      group == stream.news.groups.end())
     return first;
   // The oldest rewind that is kept also stands for those that the consumer heard of long ago.
   const std::optional<Behind> behind = WhereBehind(group->second, consumer.rank);

@@ -1,7 +1,9 @@
 #include "core/streams/portable.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
+#include <vector>
 
 #include "core/streams/news.h"
 #include "protocol/declaration.h"
@@ -25,6 +27,26 @@ bool IsSound(const Group& group, Attempt present) {
                          std::ranges::all_of(std::views::values(newcomers->heard), is_past)));
 }
 
+bool IsSound(const Epochs& epochs) {
+  return epochs.attempt < kAttemptsPerEra && epochs.rewinds.size() <= epochs.attempt &&
+         epochs.rewinds.empty() == (epochs.attempt == 0);
+}
+
+bool HasSoundReaders(const Stream& stream) {
+  const auto sound_script = [](const auto& entry) {
+    return CheckName("group", entry.first) && entry.second.Sound();
+  };
+  const auto sound_claim = [](const auto& entry) {
+    return CheckName("group", entry.first) && entry.second.path.size() <= GroupClaim::kMaxPathBytes;
+  };
+  const auto sound_name = [](const std::string& name) {
+    return CheckName("group", name).has_value();
+  };
+  return std::ranges::all_of(stream.readers.scripts, sound_script) &&
+         std::ranges::all_of(stream.claims, sound_claim) &&
+         std::ranges::all_of(std::views::keys(stream.subscriptions.left), sound_name);
+}
+
 bool IsSound(const Stream& stream) {
   const auto sound_ranks = [](const auto& sets) {
     return std::ranges::all_of(sets, [](const auto& entry) { return IsSound(entry.second); });
@@ -43,10 +65,8 @@ bool IsSound(const Stream& stream) {
                              .participants = std::max(newest.participants, 1U),
                              .consumers = {{"any"}},
                              .fill_timeout = newest.fill_timeout};
-  return stream.epochs.attempt < kAttemptsPerEra &&
-         stream.epochs.rewinds.size() <= stream.epochs.attempt &&
-         stream.epochs.rewinds.empty() == (stream.epochs.attempt == 0) &&
-         stream.gaps.ahead.Sound() && stream.gaps.passed.Sound() && stream.gaps.doubted.Sound() &&
+  return IsSound(stream.epochs) && HasSoundReaders(stream) && stream.gaps.ahead.Sound() &&
+         stream.gaps.passed.Sound() && stream.gaps.doubted.Sound() &&
          stream.ancestors.size() <= kMostAncestors && stream.history.freed.Sound() &&
          std::ranges::all_of(stream.give_ups.older, sound_untold) &&
          sound_ranks(stream.give_ups.newest) &&
@@ -59,53 +79,92 @@ bool IsSound(const Stream& stream) {
          (!stream.parting_note || stream.parting_note->size() <= Mark::kMaxPartingBytes);
 }
 
+bool IsWithin(const void* field, const auto&... parts) {
+  const std::less<const void*> precedes;
+  return ((!precedes(field, &parts) && precedes(field, &parts + 1)) || ...);
+}
+
+// A stream may have its own of these when a record comes, so an import merges the two.
+bool IsMerged(const Stream& stream, const void* field) {
+  return IsWithin(field, stream.ending, stream.subscriptions, stream.claims, stream.readers.scripts,
+                  stream.news.groups_lost_in);
+}
+
+// Of the fields that `is_wanted`, which takes those of `from`.
+void CopyFields(const Stream& from, Stream& to, const auto& is_wanted) {
+  std::vector<const void*> sources;
+  codec::Tags<Stream>::Visit(from, [&](auto /*tag*/, const auto& field) {
+    sources.push_back(is_wanted(&field) ? &field : nullptr);
+  });
+  auto next = sources.begin();
+  codec::Tags<Stream>::Visit(to, [&]<class Field>(auto /*tag*/, Field& field) {
+    if (const void* const source = *next++) field = *static_cast<const Field*>(source);
+  });
+}
+
+void Unbind(Subscriptions& subscriptions) {
+  for (Subscriber& subscriber : std::views::values(subscriptions.groups)) {
+    subscriber.lag.held.clear();
+    subscriber.has_default_terms = subscriber.has_rejoined = false;
+    if (subscriber.workers) subscriber.workers = Workers{};
+  }
+  ForgetWhenChanged(subscriptions);
+  for (LogIndex& left_at : std::views::values(subscriptions.left)) left_at = kLeftElsewhere;
+}
+
+// Clears the parts of its fields that mean something only to one ledger, or to running processes.
+void Unbind(Stream& record) {
+  for (Group& group : std::views::values(record.news.groups)) group.declared_at = 0;
+  for (PastRewind& rewind : record.epochs.rewinds) rewind.token = {};
+  for (GroupClaim& claim : std::views::values(record.claims)) {
+    claim = {.folder = claim.folder, .path = claim.path, .binds = claim.binds, .beat = 1};
+  }
+  if (record.fixed) record.fixed->epoch = AttemptOf(record.fixed->epoch);
+  if (!record.beginning.is_resumed) record.beginning = {};
+  if (record.loss) {
+    record.loss->era = record.loss->last_epoch = 0;
+    record.loss->kept = {};
+  }
+  record.newest.declared_at = record.newest.expected_bytes = 0;
+  const bool is_closed = record.closed();
+  record.ending = {};
+  if (is_closed) record.ending.Close();
+  Unbind(record.subscriptions);
+}
+
 // With nothing else of the stream.
 Stream RecordOf(const Stream& stream) {
   Stream record;
-  CopyPortable(stream, record);
-  record.news.groups_lost_in = stream.news.groups_lost_in;
-  record.subscriptions = Portable(stream.subscriptions);
-  if (stream.closed()) record.ending.Close();
+  CopyFields(stream, record, [&](const void* field) { return !IsLeftOut(stream, field); });
+  Unbind(record);
   return record;
 }
 
 }  // namespace
 
-void CopyPortable(const Stream& from, Stream& to) {
-  to.history.freed = from.history.freed;
-  to.history.given_up = from.history.given_up;
-  to.history.aborted = from.history.aborted;
-  to.history.rewound_aborts = from.history.rewound_aborts;
-  to.history.known_from = from.history.known_from;
-  to.history.freed_steps = from.history.freed_steps;
-  to.give_ups.newest = from.give_ups.newest;
-  to.give_ups.older = from.give_ups.older;
-  to.news.groups = from.news.groups;
-  for (Group& group : std::views::values(to.news.groups)) group.declared_at = 0;
-  to.news.leavers = from.news.leavers;
-  to.news.dropped_groups_reached = from.news.dropped_groups_reached;
-  to.readers.retired = from.readers.retired;
-  to.epochs.attempt = from.epochs.attempt;
-  to.epochs.rewinds = from.epochs.rewinds;
-  for (PastRewind& rewind : to.epochs.rewinds) rewind.token = {};
-  to.gaps = from.gaps;
-  to.ancestors = from.ancestors;
-  to.parting_note = from.parting_note;
-  to.lasting_note = from.lasting_note;
-  to.fixed = from.fixed;
-  if (to.fixed) to.fixed->epoch = AttemptOf(to.fixed->epoch);
-  to.beginning.is_resumed = from.beginning.is_resumed;
-  if (to.beginning.is_resumed) {
-    to.beginning.restored_to = from.beginning.restored_to;
-    to.beginning.unused_to = from.beginning.unused_to;
-  }
-  to.loss = from.loss;
-  if (to.loss) {
-    to.loss->era = to.loss->last_epoch = 0;
-    to.loss->kept = {};
-  }
-  to.newest.participants = from.newest.participants;
-  to.newest.fill_timeout = from.newest.fill_timeout;
+bool IsLeftOut(const Stream& stream, const void* field) {
+  const Readers& readers = stream.readers;
+  const StreamNews& news = stream.news;
+  const Beginning& beginning = stream.beginning;
+  // They count one ledger's entries, eras or memory.
+  return IsWithin(field, stream.life, stream.epochs.era, stream.epochs.attempt_at_era, stream.room,
+                  stream.lists, stream.disk, stream.late, stream.dormancy, stream.metadata_bytes) ||
+         // An import brings the steps one by one, and one that only observers have lost is not due.
+         IsWithin(field, stream.steps, stream.history.lost_to_observers) ||
+         // They answer handles, and none outlasts its cluster. A new reader takes any marks for
+         // known, and one that began before the import would be fenced by them.
+         IsWithin(field, stream.writers, stream.mark, beginning.first_step, stream.roll_call,
+                  stream.early_pins, readers.withdrawn, readers.in_mpi_job, readers.marks,
+                  readers.discarded_marks, news.postponed, news.gaps_told) ||
+         // They say what imports and writers have done in this cluster.
+         IsWithin(field, stream.origin, news.learnt_from, beginning.written_from,
+                  beginning.owed_end);
+}
+
+void CopyPortable(const Stream& record, Stream& stream) {
+  CopyFields(record, stream, [&](const void* field) {
+    return !IsLeftOut(record, field) && !IsMerged(record, field);
+  });
 }
 
 Bytes PortableRecord(const Stream& stream) { return Encode(RecordOf(stream)); }
@@ -137,21 +196,10 @@ bool OwesNews(const Stream& stream) {
 
 void ForgetWhenChanged(Subscriptions& subscriptions) {
   for (Subscriber& subscriber : std::views::values(subscriptions.groups)) subscriber.changed_at = 0;
-  for (LogIndex& left_at : std::views::values(subscriptions.left)) left_at = 0;
-  subscriptions.others_left_at = 0;
-}
-
-Subscriptions Portable(const Subscriptions& subscriptions) {
-  Subscriptions portable{.groups = subscriptions.groups, .left = {}, .sizes = subscriptions.sizes};
-  portable.waiting = subscriptions.waiting;
-  portable.arrays_had = subscriptions.arrays_had;
-  for (Subscriber& subscriber : std::views::values(portable.groups)) {
-    subscriber.lag.held.clear();
-    subscriber.has_default_terms = subscriber.has_rejoined = false;
-    if (subscriber.workers) subscriber.workers = Workers{};
+  for (LogIndex& left_at : std::views::values(subscriptions.left)) {
+    if (left_at != kLeftElsewhere) left_at = 0;
   }
-  ForgetWhenChanged(portable);
-  return portable;
+  subscriptions.others_left_at = 0;
 }
 
 bool IsSound(const Subscriptions& portable) {

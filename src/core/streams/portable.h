@@ -10,8 +10,11 @@ namespace sluice::core {
 [[nodiscard]] Bytes PortableRecord(const Stream& stream);
 // What it returns is safe for the ledger's rules, wherever the bytes came from.
 [[nodiscard]] Result<Stream> OpenRecord(ByteView record);
-// Sets the fields that a record has, but for its ending, its subscriptions and `groups_lost_in`.
-void CopyPortable(const Stream& from, Stream& to);
+// Takes the address of one of the stream's numbered fields. All others travel, and so do new ones.
+[[nodiscard]] bool IsLeftOut(const Stream& stream, const void* field);
+// Sets the fields that a record has, but for its ending, subscriptions, claims, scripts and
+// `groups_lost_in`.
+void CopyPortable(const Stream& record, Stream& stream);
 
 // Whether steps are in doubt that have not been put again, and some consumer is yet to be told.
 [[nodiscard]] bool HasUntoldLoss(const Stream& stream);
@@ -20,8 +23,6 @@ void CopyPortable(const Stream& from, Stream& to);
 
 // For a stream that goes dormant.
 void ForgetWhenChanged(Subscriptions& subscriptions);
-// What an export carries.
-[[nodiscard]] Subscriptions Portable(const Subscriptions& subscriptions);
 [[nodiscard]] bool IsSound(const Subscriptions& portable);
 
 }  // namespace sluice::core

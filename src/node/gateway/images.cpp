@@ -113,6 +113,7 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     return image;
   }
   if (!stream.Unknown()) image.record = core::PortableRecord(stream);
+  image.has_learnt = stream.news.learnt_from.has_value();
   image.owed_end = stream.beginning.owed_end;
   for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});
   image.has_live_writer = stream.HasLiveWriter();

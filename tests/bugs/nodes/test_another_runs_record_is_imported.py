@@ -1,19 +1,9 @@
-"""Another run's export is imported into a running stream with exit code 0, if its numbers are free.
+"""Another run's export is refused, even if the numbers of its saved steps are free."""
 
-The folder has steps 4 and 5 of a run whose steps 0 to 3 were released. This cluster's model has put
-its own 0 and 1, so the two cannot be one history.
-
-Cause: `Lineage::IsOfOtherRun` in src/archive/lineage.cpp looks only at the folder's first saved
-step.
-
-Rule: a folder is another run's if a writer here has used any number that its record counts as used.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.models import put
 
 
-@open_bug("another_runs_record_is_imported")
 def test_another_runs_record_is_imported(lab: Lab, trigger: bool) -> None:
     earlier = lab.up("--nodes", 3, name="earlier")
     client = earlier.connect()

@@ -1,19 +1,9 @@
-"""After an import, the reader of a group that has unsubscribed waits, and is not told why.
+"""After an import, the reader of a group that has unsubscribed is still told so."""
 
-Right: `aborted`, "group 'maps' has unsubscribed", as in the old cluster. Got: `not_yet`, for as
-long as the stream is open, while its steps pass by. A script that calls again after the exit code
-75 waits for the whole job.
-
-Cause: Portable in src/core/streams/portable.cpp empties `Subscriptions::left`.
-
-Rule: as for import_forgets_fixed_arrays. The portable record has all by which a reader is answered.
-"""
-
-from lab import Lab, error_of, expect, open_bug
+from lab import Lab, error_of, expect
 from sluice.errors import AbortedError
 
 
-@open_bug("import_forgets_that_group_left")
 def test_import_forgets_that_group_left(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     cluster.sluice("subscribe", "s", "maps").must()
@@ -26,3 +16,17 @@ def test_import_forgets_that_group_left(lab: Lab, trigger: bool) -> None:
     cluster.put(1, b"one")
     error = error_of(cluster.connect().reader("s", "maps", timeout=5).next)
     expect(isinstance(error, AbortedError), repr(error))
+
+
+def test_later_export_brings_back_group_that_had_left(lab: Lab) -> None:
+    first, second = (lab.up("--nodes", 3, name=name) for name in "ab")
+    first.sluice("subscribe", "s", "maps").must()
+    first.put(0, b"zero")
+    first.sluice("unsubscribe", "s", "maps").must()
+    first.sluice("export", "--to", "saved").must()
+    second.sluice("import", "--from", "saved").must()
+    first.sluice("subscribe", "s", "maps").must()
+    first.put(1, b"one")
+    first.sluice("export", "--to", "saved").must()
+    second.sluice("import", "--from", "saved").must()
+    expect(second.connect().reader("s", "maps", timeout=5).next().number == 1, "it lacks a step")

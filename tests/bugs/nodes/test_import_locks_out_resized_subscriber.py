@@ -1,31 +1,11 @@
-"""A job of the newest size takes over all unfinished steps, a group may subscribe before a run, and
-an imported stream continues.
-
-A subscribed group of two ranks has read a step, the model has rewound and put it again, and the job
-ends with an export before the group has heard of the rewind. In the next job the analysis has one
-rank. It subscribes with that size as it starts, which is before `sluice import` runs.
-
-Its reader should get `rewound`, and then the step. It gets `conflict` for ever: "has gone on with
-ranks=2, so a job of 1 has not had all of its steps". To subscribe again changes nothing, and a job
-of two gets "now has ranks=1". So nobody can read, and the backlog holds the model up. If it
-subscribes after the import, all is well.
-
-Cause: the import takes the record's `Group`, with `latest_ranks` and `read_with` of the old
-cluster. `ImportSubscriptions` (src/core/rules/subscriptions.cpp) keeps the subscription that is
-here, but skips `DealAgain`, and so `NoteLatestRanks`, for it. `CheckMayTakeNews`
-(src/core/steps/group_ranks.cpp) then takes the present job for a replaced one.
-
-Rule: a group has one present size. Whatever merges records sets it again from the subscription, or
-`CheckMayTakeNews` asks `PresentRanks` and no copy of it.
-"""
+"""A group that subscribes with a new size before the import hears its news, and reads on."""
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 LAYOUT = declaration(8, consumers={})
 
 
-@open_bug("import_locks_out_resized_subscriber")
 def test_import_locks_out_resized_subscriber(lab: Lab, trigger: bool) -> None:
     first, second = (lab.up("--nodes", 3, name=name) for name in "ab")
     client = first.connect()

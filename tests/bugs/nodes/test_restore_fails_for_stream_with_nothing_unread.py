@@ -1,20 +1,10 @@
-"""A restore from a whole backup exits with 6, if a stream's consumers had read all of its steps.
+"""A restore from a whole backup succeeds, also if the consumers had read every step."""
 
-With one step unread, the same restore exits with 0 and rewinds the stream. A stream that has a
-subscriber and a writer, but no step yet, fails in the same way.
-
-Cause: `RewindToRestore` in src/archive/restore.cpp has no step to rewind to if the stream "lacks
-none of the folder's steps", so the salvage's `data_lost` stands.
-
-Rule: a restore rewinds a salvaged stream to its first missing step, or else to the folder's end.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.models import put
 from lab.scripted import reboot
 
 
-@open_bug("restore_fails_for_stream_with_nothing_unread")
 def test_restore_fails_for_stream_with_nothing_unread(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     with cluster.connect() as client:
@@ -27,3 +17,19 @@ def test_restore_fails_for_stream_with_nothing_unread(lab: Lab, trigger: bool) -
     reboot(cluster)
     restored = cluster.sluice("import", "--from", "saved", "--restore")
     expect(restored.code == 0, restored)
+
+
+def test_restore_of_nothing_vouches_for_no_later_step(lab: Lab, trigger: bool) -> None:
+    """The disks may lack the last steps, so a model that goes on past one leaves a gap."""
+    cluster = lab.up("--nodes", 3)
+    cluster.put(0, b"read")
+    cluster.release(0).must()
+    cluster.sluice("export", "--to", "saved").must()
+    reboot(cluster)
+    cluster.sluice("import", "--from", "saved", "--restore").must()
+    cluster.put(2 if trigger else 1, b"next", "--attempt", 1)
+    codes = []
+    while (code := cluster.sluice("next", "s", "--consumer", 0).code) != 0:
+        codes.append(code)
+        cluster.sluice("confirm", "s", "--consumer", 0).must()
+    expect((6 in codes) == trigger, codes)
