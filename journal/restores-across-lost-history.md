@@ -12,7 +12,15 @@ compared nothing. Both were wrong just when a backup is needed:
 
 To mend only the first would have brought the second to `--gone` with a stale survivor, as the model that found them warned.
 
-The second is mended. The first is open.
+## Whose folder it is
+
+| Option | Verdict |
+|---|---|
+| Keep one name through foundings | Archives and stubs rely on the change, and an export must not update a folder that may know more |
+| Every given-up founding's folder is ours | A stream that was lost whole and begun anew shares nothing with it, and would lose the guards against a stranger's folder |
+| Ours, if the stream's record outlasted the loss | Chosen. The salvage notes that in the record, so nothing is guessed |
+
+Quotas and dormant streams are still imported as a stranger's, since they may be what was lost.
 
 ## How far the histories agree
 

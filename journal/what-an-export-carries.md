@@ -2,8 +2,8 @@
 
 ## The problem
 
-The record in an export was a list of assignments. Release 0.6.0 added four things to a stream that nobody added to the list: fixed arrays, the
-notes on displaced scripts, and before those the archives' claims and the groups that had left. One cost
+The record in an export was a list of assignments. By release 0.6.0 four things were missing from it: fixed arrays, the
+notes on displaced scripts, the archives' claims and the groups that had left. One cost
 [steps of an archive](bugs/import_forgets_archives_folder.md). No test could notice, since a field that is left out looks like one that is empty.
 
 ## Options

@@ -9,6 +9,7 @@
 #include "core/streams/attempts.h"
 #include "core/streams/news.h"
 #include "core/streams/portable.h"
+#include "dataset/cluster_name.h"
 
 namespace sluice::archive {
 namespace {
@@ -17,7 +18,15 @@ std::optional<ImportReceipt> ReceiptOf(const Lineage& lineage, Step step) {
   const auto& [context, name, saved, now] = lineage;
   const std::optional<std::uint64_t>& fingerprint = saved.steps.at(step).fingerprint;
   if (!fingerprint) return std::nullopt;
-  return ReadReceipt(context.folder, {name, step, *fingerprint}, context.cluster);
+  const LiveStep live{name, step, *fingerprint};
+  std::optional<ImportReceipt> last = ReadReceipt(context.folder, live, context.cluster);
+  for (const std::string& cluster : now.earlier_names) {
+    const std::optional<ImportReceipt> earlier = ReadReceipt(context.folder, live, cluster);
+    // The record that outlasted the loss may be from before that import.
+    if (!earlier || earlier->attempt > now.record.epochs.unvouched_in) continue;
+    if (!last || last->attempt < earlier->attempt) last = earlier;
+  }
+  return last;
 }
 
 std::optional<core::Attempt> ImportedIn(const Lineage& lineage, Step step) {
@@ -68,7 +77,11 @@ Result<StreamNow> LookAtStream(const StepImport::Context& context, const std::st
   if (!image) return Fail(image.error());
   if (image->record.empty()) return StreamNow{std::move(*image)};
   return core::OpenRecord(image->record).map([&](core::Stream record) {
-    return StreamNow{std::move(*image), std::move(record)};
+    StreamNow now{std::move(*image), std::move(record)};
+    for (const FoundingId founding : now.image.given_up) {
+      now.earlier_names.push_back(dataset::ClusterName(context.client, founding));
+    }
+    return now;
   });
 }
 
@@ -79,7 +92,10 @@ const Index::Rewound* FindRewound(const Index::Stream& saved, Step step) {
   return found != saved.rewound.end() ? &*found : nullptr;
 }
 
-bool Lineage::IsOwn() const { return saved.cluster == context.cluster; }
+bool Lineage::IsOwn() const {
+  return saved.cluster == context.cluster ||
+         std::ranges::count(now.earlier_names, saved.cluster) > 0;
+}
 
 core::Attempt Lineage::KnownAttempt() const {
   const core::Epochs& epochs = saved.record.epochs;
@@ -189,7 +205,10 @@ bool Lineage::IsOfOtherRun() const {
 
 std::optional<Step> Lineage::UsedByBoth() const {
   const auto is_this_cluster = [&](const core::Ancestor& ancestor) {
-    return ancestor.cluster == ChecksumOfText(context.cluster);
+    const auto is_its = [&](const std::string& cluster) {
+      return ChecksumOfText(cluster) == ancestor.cluster;
+    };
+    return is_its(context.cluster) || std::ranges::any_of(now.earlier_names, is_its);
   };
   const auto has_receipt = [&](Step step) { return ReceiptOf(*this, step).has_value(); };
   if (IsOwn() || BeganIn() || std::ranges::any_of(saved.record.ancestors, is_this_cluster) ||

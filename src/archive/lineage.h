@@ -19,7 +19,8 @@ namespace sluice::archive {
 struct StreamNow {
   wire::StreamImage image;
   core::Stream record;
-};
+  // What the cluster was called before it accepted a loss, if the stream is from then.
+  std::vector<std::string> earlier_names{};
 };
 
 [[nodiscard]] Result<StreamNow> LookAtStream(const StepImport::Context& context,
@@ -34,7 +35,7 @@ struct Lineage {
   const Index::Stream& saved;
   const StreamNow& now;
 
-  // Whether this cluster exported it.
+  // Whether this cluster exported it, or an earlier founding from which it has the stream.
   [[nodiscard]] bool IsOwn() const;
   // The saved record's attempt, or the last before it if the cluster has lost the later ones.
   [[nodiscard]] core::Attempt KnownAttempt() const;

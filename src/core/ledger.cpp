@@ -31,6 +31,7 @@
 #include "core/steps/skips.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
+#include "core/streams/attempts.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
@@ -365,6 +366,10 @@ Outcome Ledger::Execute(StreamCommand& command) {
       context.stream.closed() || context.stream.ending.state == Ending::State::kTentative;
   outcome.epoch = resume != nullptr ? EpochToResume(context.stream, command.epoch, *resume)
                                     : context.stream.epoch();
+  if (const auto* rewind = std::get_if<Rewind>(&command.action); rewind && !outcome.error) {
+    const Epochs& epochs = context.stream.epochs;
+    outcome.epoch = epochs.era + AttemptAfter(epochs, AttemptOf(command.epoch), *rewind);
+  }
   if (resume != nullptr) outcome.gaps_told = context.stream.news.gaps_told;
   if (resume != nullptr) outcome.read_in = LastReadIn(context.stream, resume->consumer);
   if (resume != nullptr) {

@@ -7,10 +7,13 @@
 namespace sluice::dataset {
 
 std::string ClusterName(const Client& client, const ClusterStatus& status) {
+  return ClusterName(client, status.founding);
+}
+
+std::string ClusterName(const Client& client, FoundingId founding) {
   // Earlier releases named it by its file alone.
-  return status.founding == kUnnamedFounding
-             ? std::string(client.cluster_id())
-             : fmt::format("{}-{:016x}", client.cluster_id(), status.founding);
+  return founding == kUnnamedFounding ? std::string(client.cluster_id())
+                                      : fmt::format("{}-{:016x}", client.cluster_id(), founding);
 }
 
 Result<std::string> AskClusterName(const Client& client, Timeout patience) {

@@ -4,12 +4,15 @@
 #include <string>
 
 #include "base/basics.h"
+#include "base/era.h"
 #include "sluice/client.h"
 
 namespace sluice::dataset {
 
 // As archives, exports and netCDF's notes have it. `status` must have a quorum.
 [[nodiscard]] std::string ClusterName(const Client& client, const ClusterStatus& status);
+// The same for any founding of it.
+[[nodiscard]] std::string ClusterName(const Client& client, FoundingId founding);
 // It waits for the quorum.
 [[nodiscard]] Result<std::string> AskClusterName(const Client& client, Timeout patience);
 

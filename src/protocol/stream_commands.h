@@ -44,6 +44,7 @@ struct Rewind {
   // The lowest of the steps that a restore discards, or finds lost, and cannot bring back.
   static constexpr std::size_t kMostUnrestored = 256;
   std::set<Step> unrestored{};
+  bool may_leap = false;  // Its caller does not reckon on the next number. See streams/attempts.h.
 };
 // Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
 struct Mark {

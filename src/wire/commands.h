@@ -162,6 +162,7 @@ struct Rewind {
   core::RewindKind kind = core::RewindKind::kRequested;
   LogIndex looked_at = core::kWhenApplied;
   std::set<Step> unrestored{};
+  bool may_leap = false;
 };
 struct Mark {
   Bytes note;

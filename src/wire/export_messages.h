@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/era.h"
 #include "protocol/claim_commands.h"
 #include "protocol/history_commands.h"
 #include "protocol/import_commands.h"
@@ -97,6 +98,7 @@ struct StreamImage {
   bool has_reader_in_mpi_job = false;    // See core::Resume.
   std::vector<LostSteps> losses{};
   std::optional<Step> first_discarded{};
+  std::vector<FoundingId> given_up{};  // The earlier foundings, if it has the stream from them.
   bool has_learnt = false;  // It was in use when an import came, and so kept its own record.
 };
 

@@ -40,8 +40,8 @@ Steps<core::Attempt> Administration::Rewind(Tries& tries, std::string stream, St
                                             bool spares_steps) {
   auto ordering =
       Order(tries, std::move(stream), wire::Rewind{.first = first, .spares_steps = spares_steps});
-  const Result<core::Epoch> ended = co_await ordering;
-  co_return ended.map([](core::Epoch epoch) { return core::AttemptOf(epoch) + 1; });
+  const Result<core::Epoch> begun = co_await ordering;
+  co_return begun.map(core::AttemptOf);
 }
 
 Steps<core::Epoch> Administration::Order(Tries& tries, std::string stream,
@@ -50,18 +50,18 @@ Steps<core::Epoch> Administration::Order(Tries& tries, std::string stream,
   auto* const rewind = std::get_if<wire::Rewind>(&action);
   if (rewind != nullptr && rewind->token == Token{}) rewind->token = liaison_.Draw<Token>();
   const bool writes = rewind == nullptr && !std::holds_alternative<wire::Retire>(action);
-  Result<core::Epoch> epoch;
   auto deciding = liaison_.Decide(tries, liaison_.SyncOf(stream), [&](const wire::Outcome& now) {
     std::visit(
         [&](auto& held) {
           if constexpr (requires { held.as_of; }) held.as_of = now.index;
         },
         action);
-    epoch = writes ? liaison_.EpochToWriteIn(stream, now.epoch) : now.epoch;
+    const Result<core::Epoch> epoch =
+        writes ? liaison_.EpochToWriteIn(stream, now.epoch) : now.epoch;
     return epoch.map([&](core::Epoch in) { return wire::StreamCommand{stream, in, action}; });
   });
   const Result<wire::Outcome> decided = co_await deciding;
-  co_return decided.and_then([&](const wire::Outcome&) { return epoch; });
+  co_return decided.map([](const wire::Outcome& outcome) { return outcome.epoch; });
 }
 
 Steps<Step> Administration::Subscribe(Tries& tries, std::string stream, std::string group,

@@ -60,7 +60,7 @@ constexpr std::uint64_t kPin = Cost(112 + kWatched, 28);
 constexpr std::uint64_t kStep = Cost(1776, 96);
 // A store's index has a table for each step that it holds a part of, however small.
 constexpr std::uint64_t kFragmentTable = 1120;
-constexpr std::uint64_t kStream = Cost(1904, 96);
+constexpr std::uint64_t kStream = Cost(1920, 104);
 constexpr std::uint64_t kGroup = Cost(224, 32);
 constexpr std::uint64_t kReleasers = Cost(sizeof(Releasers) + 8, 20);
 constexpr std::uint64_t kReadMarks = Cost(16 + 48, 8 * kMostReadMarks);

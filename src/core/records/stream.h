@@ -104,6 +104,7 @@ struct PastRewind {
   std::optional<Step> written_from{};  // As in Beginning, by the next salvage or rewind.
   bool was_followed = false;           // A writer has declared a step in the attempt that it began.
   bool was_closed = false;             // Before a restore.
+  Attempt leapt = 0;                   // The numbers that it passed over. See streams/attempts.h.
 };
 
 // News that a consumer has been shown, and has yet to confirm.
@@ -223,6 +224,9 @@ struct Epochs {
   Attempt attempt = 0;
   Attempt attempt_at_era = 0;         // When the era began.
   std::vector<PastRewind> rewinds{};  // The last few. The first stands for all before it too.
+  bool may_lack_later = false;        // Lost entries may have begun any of the next attempts.
+  // The attempt in which this record last outlasted a loss of the ledger's disks.
+  std::optional<Attempt> unvouched_in{};
 };
 
 // streams/beginnings.h has its rules.

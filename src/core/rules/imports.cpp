@@ -387,7 +387,9 @@ Status Apply(StreamContext& context, Epoch epoch, Import& import) {
 void TakeRecord(const State& state, Stream& stream, const Stream& record,
                 const ImportStream& import) {
   if (record.epochs.attempt > 0) stream.ForgetWriters();
+  const bool may_lack_later = stream.epochs.may_lack_later;
   CopyPortable(record, stream);
+  stream.epochs.may_lack_later |= may_lack_later;
   LearnReaders(stream, record);
   if (!stream.news.groups_lost_in) stream.news.groups_lost_in = record.news.groups_lost_in;
   if (stream.loss) stream.loss->era = stream.epochs.era;
@@ -399,6 +401,7 @@ void TakeRecord(const State& state, Stream& stream, const Stream& record,
   // Consumers may have read on since the export.
   NoteUnknownProgress(stream);
   NoteUnknownGroups(stream);
+  stream.epochs.unvouched_in = stream.epochs.attempt;
   NoteRestoredTo(stream, std::max(stream.End(), EndOf(import)));
 }
 

@@ -2,13 +2,21 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+#include "base/era.h"
+
 namespace sluice::core {
+namespace {
+
+// More than a stream is rewound while a disk is away.
+constexpr Attempt kLeastLeap = 10'000;
+
+}  // namespace
 
 std::span<const PastRewind> RewindsSince(const Epochs& epochs, Attempt attempt) {
   auto first = epochs.rewinds.end();
   for (Attempt reached = epochs.attempt; reached > attempt && first != epochs.rewinds.begin();) {
-    --reached;
-    --first;
+    reached -= 1 + (--first)->leapt;
   }
   return {first, epochs.rewinds.end()};
 }
@@ -16,13 +24,27 @@ std::span<const PastRewind> RewindsSince(const Epochs& epochs, Attempt attempt) 
 Attempt AttemptBegunBy(const Epochs& epochs, const PastRewind& rewind) {
   Attempt attempt = epochs.attempt;
   for (auto later = epochs.rewinds.rbegin(); &*later != &rewind; ++later) {
-    --attempt;
+    attempt -= 1 + later->leapt;
   }
   return attempt;
 }
 
 Attempt AttemptEndedBy(const Epochs& epochs, const PastRewind& rewind) {
-  return AttemptBegunBy(epochs, rewind) - 1;
+  return AttemptBegunBy(epochs, rewind) - 1 - rewind.leapt;
+}
+
+Attempt NextAttempt(const Epochs& epochs, const Rewind& rewind) {
+  const bool has_room = epochs.attempt < kAttemptsPerEra - 4 * kLeastLeap;
+  if (!epochs.may_lack_later || !rewind.may_leap || !has_room) return epochs.attempt + 1;
+  // What is lost may have leapt from here too, in another era.
+  return epochs.attempt + kLeastLeap + HashOf(epochs.era, epochs.attempt) % kLeastLeap;
+}
+
+Attempt AttemptAfter(const Epochs& epochs, Attempt ended, const Rewind& rewind) {
+  const auto own = std::ranges::find(epochs.rewinds, rewind.token, &PastRewind::token);
+  if (rewind.token != Token{} && own != epochs.rewinds.end()) return AttemptBegunBy(epochs, *own);
+  const std::span<const PastRewind> since = RewindsSince(epochs, ended);
+  return since.empty() ? epochs.attempt : AttemptBegunBy(epochs, since.front());
 }
 
 Attempt LastCommonAttempt(const Epochs& one, const Epochs& other) {
@@ -33,7 +55,7 @@ Attempt LastCommonAttempt(const Epochs& one, const Epochs& other) {
   };
   const Attempt from = std::max(known_from(one), known_from(other));
   const auto are_alike = [](const PastRewind& left, const PastRewind& right) {
-    return left.first == right.first && left.kind == right.kind;
+    return left.first == right.first && left.kind == right.kind && left.leapt == right.leapt;
   };
   const std::span<const PastRewind> own = RewindsSince(one, from);
   const auto parted = std::ranges::mismatch(own, RewindsSince(other, from), are_alike).in1;

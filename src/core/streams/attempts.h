@@ -1,4 +1,9 @@
 // How a stream's rewinds number its attempts.
+//
+// Each begins the next. But a script knows its attempt only by number, and the entries that a
+// ledger lacks may have given out any of the next ones. So the first rewind after such a loss leaps
+// past those, if its caller allows it. None does yet, since readers still count attempts one by
+// one. See journal/attempts-leap.md.
 #pragma once
 
 #include <span>
@@ -12,6 +17,11 @@ namespace sluice::core {
 // These two take one of `epochs.rewinds`.
 [[nodiscard]] Attempt AttemptBegunBy(const Epochs& epochs, const PastRewind& rewind);
 [[nodiscard]] Attempt AttemptEndedBy(const Epochs& epochs, const PastRewind& rewind);
+
+// The one that the rewind is about to begin.
+[[nodiscard]] Attempt NextAttempt(const Epochs& epochs, const Rewind& rewind);
+// The one that it has begun, by ending `ended` or before this repeat of it.
+[[nodiscard]] Attempt AttemptAfter(const Epochs& epochs, Attempt ended, const Rewind& rewind);
 
 // The last that two records of one stream have both reached, by the same rewinds.
 [[nodiscard]] Attempt LastCommonAttempt(const Epochs& one, const Epochs& other);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/cluster/disk_copies.h"
+#include "core/steps/losses.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
@@ -67,7 +68,7 @@ StepSet DroppedWithPuts(const State& state, const Stream& stream) {
   StepSet dropped = AwaitsWriter(stream) ? stream.loss.value().dropped : StepSet();
   for (const Step step : StepsToDrop(state, stream)) {
     const StagedStep& staged = *state.FindLive(stream, step);
-    if (staged.contents.written_bytes > 0 || staged.sealed.count > 0) dropped.Add(step);
+    if (HasAcknowledgedPut(staged)) dropped.Add(step);
   }
   dropped.EraseOldest(kMostNotesOfSalvage);
   return dropped;
@@ -118,7 +119,10 @@ void SalvageRecord(const State& state, Stream& stream) {
                   .listed_from = ListedFrom(state, stream, dropped),
                   .lacks_list = AwaitsWriter(stream) && stream.loss.value().lacks_list,
                   .kept = Kept(state, stream)};
-  if (!Vouched(state, stream)) NoteUnknownGroups(stream);
+  if (!Vouched(state, stream)) {
+    NoteUnknownGroups(stream);
+    if (!stream.Unused()) stream.epochs.unvouched_in = stream.epochs.attempt;
+  }
   stream.epochs.era = state.era;
   in_doubt ? NoteLoss(stream, loss) : NoteUnknownProgress(stream);
   if (drops) stream.ending.Open();

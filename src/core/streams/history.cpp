@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/attempts.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -60,7 +61,7 @@ void RewindEndings(Stream& stream, const Rewind& rewind) {
   auto& noted = ended.rewound_aborts;
   for (auto step = ended.aborted.lower_bound(rewind.first); step != ended.aborted.end();
        step = ended.aborted.erase(step)) {
-    noted.emplace_back(*step, stream.epochs.attempt + 1);
+    noted.emplace_back(*step, NextAttempt(stream.epochs, rewind));
   }
   if (noted.size() > kMostRewoundAborts)
     noted.erase(noted.begin(), noted.end() - kMostRewoundAborts);

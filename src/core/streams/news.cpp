@@ -234,11 +234,14 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
     LeaveBehind(group, stream.epochs.attempt);
   });
   ForgetReadFrom(stream, rewind.first);
-  ++stream.epochs.attempt;
+  const Attempt leapt = NextAttempt(stream.epochs, rewind) - stream.epochs.attempt - 1;
+  stream.epochs.attempt += 1 + leapt;
+  if (leapt > 0) stream.epochs.may_lack_later = false;
   std::vector<PastRewind>& rewinds = stream.epochs.rewinds;
   // Who asks that no step be lost has not asked that saved results be discarded.
   rewinds.push_back(
       {rewind.first, rewind.token, rewind.spares_steps ? RewindKind::kImplied : rewind.kind});
+  rewinds.back().leapt = leapt;
   if (rewinds.size() <= kKeptRewinds) return;
   rewinds[1].first = std::min(rewinds[0].first, rewinds[1].first);
   if (rewinds[0].kind != rewinds[1].kind) rewinds[1].kind = RewindKind::kRequested;
@@ -252,6 +255,7 @@ void NoteUnknownProgress(Stream& stream) {
 
 void NoteUnknownGroups(Stream& stream) {
   if (!stream.news.groups_lost_in) stream.news.groups_lost_in = stream.epochs.attempt;
+  stream.epochs.may_lack_later = true;
 }
 
 void NoteLoss(Stream& stream, Loss loss) {

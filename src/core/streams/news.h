@@ -28,7 +28,7 @@ void NoteRewind(Stream& stream, const Rewind& rewind);
 void NoteLoss(Stream& stream, Loss loss);
 // The record of how far each group got may be among the entries that a salvage lacks.
 void NoteUnknownProgress(Stream& stream);
-// So may the groups themselves, if more is lost than the last second.
+// So may the groups themselves, and later attempts, if more is lost than the last second.
 void NoteUnknownGroups(Stream& stream);
 // `epoch` is the one that the consumer's program has heard of.
 void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm);

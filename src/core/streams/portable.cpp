@@ -28,7 +28,9 @@ bool IsSound(const Group& group, Attempt present) {
 }
 
 bool IsSound(const Epochs& epochs) {
-  return epochs.attempt < kAttemptsPerEra && epochs.rewinds.size() <= epochs.attempt &&
+  std::uint64_t counted = 0;
+  for (const PastRewind& rewind : epochs.rewinds) counted += std::uint64_t{1} + rewind.leapt;
+  return epochs.attempt < kAttemptsPerEra && counted <= epochs.attempt &&
          epochs.rewinds.empty() == (epochs.attempt == 0);
 }
 

@@ -1,5 +1,7 @@
 #include "node/gateway/images.h"
 
+#include <algorithm>
+#include <iterator>
 #include <ranges>
 
 #include "core/budget/dormancy.h"
@@ -7,6 +9,7 @@
 #include "core/recovery/lineage.h"
 #include "core/recovery/salvage.h"
 #include "core/rules/dormant_moves.h"
+#include "core/steps/losses.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
@@ -27,7 +30,7 @@ wire::StepImage ImageOf(const core::State& state, const core::Stream& stream,
           .generation = staged.generation,
           .fingerprint = staged.fingerprint,
           .has_room = staged.has_room(),
-          .has_puts = !staged.contents.puts.empty() || staged.sealed.count > 0,
+          .has_puts = core::HasAcknowledgedPut(staged),
           .complete = staged.complete(),
           .written_bytes = staged.contents.written_bytes,
           .is_imported = staged.origin.has_value(),
@@ -113,6 +116,9 @@ wire::StreamImage ImageOf(const core::State& state, const core::Stream& stream,
     return image;
   }
   if (!stream.Unknown()) image.record = core::PortableRecord(stream);
+  if (stream.epochs.unvouched_in) {
+    std::ranges::copy(std::views::keys(state.given_up), std::back_inserter(image.given_up));
+  }
   image.has_learnt = stream.news.learnt_from.has_value();
   image.owed_end = stream.beginning.owed_end;
   for (const auto& [group, claim] : stream.claims) image.claims.push_back({group, claim});

@@ -91,3 +91,35 @@ def test_restore_takes_no_old_abort_for_a_later_steps(lab: Lab, trigger: bool) -
         cluster.sluice("rewind", "s", 3).must()
         restored = cluster.sluice("import", "--from", "saved", "--restore")
     expect((restored.code, cluster.steps()) == (0, [1, 2, 3, 4]), restored)
+
+
+def test_restore_replaces_stale_survivors_steps(lab: Lab, trigger: bool) -> None:
+    """The survivors have the old steps, and have not heard of the rewind."""
+    cluster = lab.nodes(5)
+    cluster.start_all()
+    for step in range(3):
+        cluster.put(step, b"old")
+    read(cluster, 0, b"old")
+    cluster.await_protected(5)
+    if trigger:
+        cluster.sluice("rewind", "unused", 0).must()
+        cluster.kill(3, 4)
+    cluster.sluice("rewind", "s", 1).must()
+    for step in range(1, 4):
+        cluster.put(step, b"new", "--attempt", 1)
+    cluster.sluice("export", "--to", "saved").must()
+    if not trigger:
+        cluster.kill(3, 4)
+    cluster.wipe(0, 1, 2)
+    for node in 3, 4:
+        cluster.start(node)
+    cluster.await_status(lambda now: sum(node["up"] for node in now["nodes"]) == 2)
+    cluster.sluice("recover", "--accept-loss", "--gone", "0,1,2").must()
+    for node in 5, 6:
+        cluster.start(node)
+    cluster.await_status(lambda now: [node["state"] for node in now["nodes"]] == ["up"] * 4)
+
+    restored = cluster.sluice("import", "--from", "saved", "--restore")
+    cluster.sluice("forget").must()
+    back = [cluster.sluice("get", "s", step, "--observe", "-o", "-").out for step in range(1, 4)]
+    expect(restored.code == 0 and back == [b"new"] * 3, f"{back} after {restored}")

@@ -15,12 +15,12 @@ bool IsAmong(const void* field, const auto&... parts) {
 
 // Before a field joins these, see that OpenRecord checks it, and that it holds no index or era.
 bool IsKnownToTravel(const core::Stream& stream, const void* field) {
-  const auto& [era, attempt, attempt_at_era, rewinds] = stream.epochs;
+  const auto& [era, attempt, attempt_at_era, rewinds, may_lack_later, unvouched_in] = stream.epochs;
   const core::EndedSteps& ended = stream.history;
   const core::Beginning& beginning = stream.beginning;
   const core::StreamNews& news = stream.news;
   const core::Subscriptions& subscribed = stream.subscriptions;
-  return IsAmong(field, attempt, rewinds) ||
+  return IsAmong(field, attempt, rewinds, may_lack_later, unvouched_in) ||
          IsAmong(field, ended.freed, ended.given_up, ended.aborted, ended.known_from,
                  ended.freed_steps, ended.rewound_aborts) ||
          IsAmong(field, beginning.restored_to, beginning.unused_to, beginning.is_resumed) ||
@@ -48,6 +48,14 @@ TEST(PortableRecord, HasAClaimsFolderButNotItsProcess) {
   const core::Stream record = core::OpenRecord(core::PortableRecord(stream)).value();
   EXPECT_EQ(record.claims.at("archive"),
             (core::GroupClaim{.folder = 7, .path = "/out", .binds = true, .beat = 1}));
+}
+
+TEST(PortableRecord, CannotHaveLeaptPastItsAttempt) {
+  core::Stream stream;
+  stream.epochs = {.attempt = 5, .rewinds = {{.leapt = 5}}};
+  EXPECT_FALSE(core::OpenRecord(core::PortableRecord(stream)));
+  ++stream.epochs.attempt;
+  EXPECT_TRUE(core::OpenRecord(core::PortableRecord(stream)));
 }
 
 }  // namespace
