@@ -64,8 +64,8 @@ also when a put needs the room. Complete or overdue steps that only such groups 
 `queue_limit`.
 
 - All ranks see the same steps. A step that the group has begun is skipped only for its room, after all unopened ones,
-  and only if it is deserted. That means that no rank has it pinned, no script has fetched it, and either all ranks
-  have released or unpinned it, or none has. A later get of it fails with `already_freed`.
+  and only if it is deserted. That means that the group has one rank or is of workers, nobody has it pinned, and no
+  script has fetched it. A later get of it fails with `already_freed`.
 - A deserted step does not count towards N.
 - The lag is that of the slowest rank. If one rank stops, the others read up to N + 1 more steps, or fewer if room is
   short. Then the whole group skips until that rank is back.

@@ -64,22 +64,16 @@ bool AllHaveIt(const StagedStep& staged, const GroupProgress& group) {
   return ranks >= group.released.members.size();
 }
 
-// The group has begun the step, and has then died or let go of it. If it skips the step now, no
-// rank that runs will have seen other steps than the rest. A script has no pin between its
-// commands.
+// The group has begun the step, and has then died or let go of it. One of several ranks never has,
+// since one of them may have read a step that another has yet to open. Nor has a script, which has
+// no pin between its commands.
 bool HasDeserted(const Stream& stream, const StagedStep& staged, const GroupProgress& group) {
   const std::string& name = group.subscriber;
   const auto pin = staged.opens.pins.lower_bound({{name, 0}, {}});
   if (!group.begun() || (pin != staged.opens.pins.end() && pin->first.first.group == name))
     return false;
   if (FindWorkers(stream, name) != nullptr) return true;
-  const auto ranks_in = [&](const std::set<Consumer>& consumers) {
-    return std::count_if(consumers.lower_bound({name, 0}), consumers.lower_bound({name, kMaxRanks}),
-                         [&](const Consumer& one) { return group.released.Lacks(one.rank); });
-  };
-  if (ranks_in(staged.opens.dropped_by_script) > 0) return false;
-  const std::size_t done = group.released.count + ranks_in(staged.opens.dropped);
-  return done == group.retired || done == group.released.members.size();
+  return group.released.members.size() == 1 && !staged.opens.dropped_by_script.contains({name, 0});
 }
 
 // Only groups that may skip hold it, and each that has begun it has deserted it.

@@ -419,8 +419,8 @@ TEST(MaxLagInFullMemory, ADesertedStepGivesWayUnlessRanksWouldSeeDifferentSteps)
   using enum Left;
   EXPECT_TRUE(GivesWayWhenLeft({kByDying}));
   EXPECT_TRUE(GivesWayWhenLeft({kDropped}));
-  EXPECT_TRUE(GivesWayWhenLeft({kByDying, kUnopened, kByDying}));
-  EXPECT_TRUE(GivesWayWhenLeft({kReleased, kDropped}));
+  EXPECT_FALSE(GivesWayWhenLeft({kByDying, kUnopened, kByDying}));
+  EXPECT_FALSE(GivesWayWhenLeft({kReleased, kDropped}));
   EXPECT_FALSE(GivesWayWhenLeft({kOpen}));
   EXPECT_FALSE(GivesWayWhenLeft({kByScript}));
   EXPECT_FALSE(GivesWayWhenLeft({kByDying, kOpen}));
