@@ -6,8 +6,8 @@
 
 **Cause.** The sender took every held file that was not locked, and discarded in silence what was no longer at its path.
 
-**Fix.** It leaves the grids of a launch whose folder is still there, and fails for a file of its own that has gone.
+**Fix.** It leaves the grids of a launch that is still running, and fails for a file of its own that has gone.
 
 **Test.** [test_held_grid_goes_with_the_wrong_launch.py](../../tests/bugs/netcdf/test_held_grid_goes_with_the_wrong_launch.py).
 
-**Cost.** The grid of a launch that was killed outright waits until a program opens that file again.
+**Cost.** None.

@@ -80,9 +80,8 @@ Status Deliver(Process& process, const Orphan& orphan) {
 }
 
 bool IsAnotherRunningLaunch(const Process& process, const std::string& launch) {
-  std::error_code error;
   return launch != process.settings().launch &&
-         fs::exists(process.folder().path().parent_path() / ("launch-" + launch), error);
+         LaunchFolder(process.folder().path().parent_path() / ("launch-" + launch)).IsRunning();
 }
 
 // Gives whether nothing has failed.

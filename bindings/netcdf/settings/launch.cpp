@@ -115,10 +115,13 @@ Result<std::vector<Announcement>> LaunchFolder::TakeAnnouncements() const {
   return all;
 }
 
-bool LaunchFolder::IsWriting(const std::string& stream) const {
+bool LaunchFolder::IsRunning() const {
   const io::Descriptor running(::open((path_ / kRunning).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!running || ::flock(running.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK)
-    return false;
+  return running && ::flock(running.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+bool LaunchFolder::IsWriting(const std::string& stream) const {
+  if (!IsRunning()) return false;
   const std::string name = NameOfAnnouncement(stream, true);
   std::error_code error;
   return fs::exists(path_ / kStreams / name, error) || fs::exists(path_ / kTaken / name, error);

@@ -79,6 +79,7 @@ class LaunchFolder {
   [[nodiscard]] Result<std::vector<Announcement>> TakeAnnouncements() const;
 
   // For another launch's folder. One that was killed has left it behind, and writes nothing.
+  [[nodiscard]] bool IsRunning() const;
   [[nodiscard]] bool IsWriting(const std::string& stream) const;
 
   // `process` is a name that no other process has. A failure is a mark, which the next lighter
