@@ -44,6 +44,13 @@ std::uint32_t NumberOfKind(KindOfRow kind, std::vector<std::shared_ptr<const Kin
   return kinds.size() - 1;
 }
 
+// A step lacks such a series, though its line cannot say so.
+bool BeganAfter(const Shown& shown, std::uint32_t series, Step step) {
+  return std::ranges::any_of(shown.variables, [&](const ShownVariable& variable) {
+    return variable.array && variable.series == series && variable.since > step;
+  });
+}
+
 // Gives `loaded` all of the log's rows. It may have those of an `earlier` record already: each
 // line's checksum takes in the last, so the new ones show whether those stand. False if the lines
 // are not those that the record counts.
@@ -65,7 +72,10 @@ bool ReadLog(const Json& earlier, const Json& record, ArchivedRows& loaded) {
       rows.back().fingerprint =
           HashOf(rows.back().fingerprint, json.at("fingerprint").get<std::uint64_t>());
       const KindOfRow& before = *loaded.kinds[rows.back().kind];
-      std::erase_if(kind.lacking, [&](std::uint32_t one) { return !before.lacking.contains(one); });
+      std::erase_if(kind.lacking, [&](std::uint32_t series) {
+        return !before.lacking.contains(series) &&
+               !BeganAfter(loaded.shown, series, rows.back().last);
+      });
       // A period's steps have had several ranges unless all say the same.
       for (const auto& [array, range] : before.ranges) {
         if (kind.ranges.try_emplace(array, range).first->second != range)
