@@ -32,7 +32,7 @@ def put(cluster: Cluster, units: str) -> None:
 @pytest.mark.parametrize("is_old", [False, True])
 def test_digits_hide_the_time_that_counts(lab: Lab, trigger: bool, is_old: bool) -> None:
     units = "day as %Y%m%d.%f" if trigger else "1"
-    cluster = lab.up("--nodes", 3, **({"program": program_of("0.6.0")} if is_old else {}))
+    cluster = lab.up("--nodes", 3, **({"program": program_of("0.6.0")} if is_old else {}))  # type: ignore[arg-type]
     cluster.call(lambda its: put(its, units))
     archived = cluster.sluice("archive", "s", "--to", "out", "--mean", "day")
     expect(archived.code == 0, archived.err)

@@ -33,7 +33,7 @@ def test_join_calls_unused_numbers_lost(lab: Lab, trigger: bool) -> None:
     with cluster.connect().writer("s") as model:
         put_hours(model, steps[2:])
     assert archive(cluster).code == 6  # It tells of the reboot once.
-    cluster.sluice("confirm", "s", "archive").must()
+    cluster.sluice("confirm", "s", "--group", "archive", "--consumer", 0).must()
     archive(cluster).must()
 
     try:
