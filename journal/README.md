@@ -43,6 +43,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A protocol that linked models can keep](client-protocol.md) | Numbered fields, a negotiated version, and commands that the gateway translates |
 | [Sealing 0.4.0](sealing-0.4.0.md) | Catalogs keep a format of their own, since lost pages are made again byte for byte |
 | [Programs of other releases](programs-of-other-releases.md) | They are linked again, a refusal names both releases, and C++ names have a version for each |
+| [What a surviving log shows](what-a-log-shows.md) | Gone voters count as empty, and each record says how far it is committed |
 
 ## Steps and streams
 
@@ -84,6 +85,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Naming a launch](sluice-run.md) | `sluice run`, and what each launcher forwards |
 | [Opening with a communicator](collective-open.md) | One collective operation, so that the library links no MPI |
 | [Readers say their size](readers-sizes.md) | A step is dealt to a group in one size, and a reader of the present size takes over the backlog |
+| [A writer's part of the fixed arrays](fixed-parts.md) | The ledger's list decides the cut, and checks each rank's part |
 
 ## Moving bytes
 
@@ -156,6 +158,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Moving fragments that are on flash](moving-on-flash.md) | The old copy stays until the new one is synced, and the move is on disk |
 | [Recording that a step is on flash](durability.md) | Each node's sync is recorded, since sums of bytes misled |
 | [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any sign of loss |
+| [Work at the limits](work-at-the-limits.md) | An index of owed steps, paced deals of room, and a test that counts instructions |
 
 ## Faults
 
@@ -186,6 +189,10 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Flash names its history](flash-history.md) | How a node tells a restore from an old job's flash |
 | [What proves a reboot](proof-of-a-reboot.md) | A log that has stayed in memory is kept, and a salvage waits for memory that is only out of sight |
 | [A copy is no witness](copies-as-witnesses.md) | The copy on disk says so itself, and counts as one with its source until a second witness agrees |
+| [Two processes with one id](namesakes.md) | A stranger waits for the holder's death, and exits if both run |
+| [Attempts that leap](attempts-leap.md) | Built in the ledger, and off until readers can skip numbers |
+| [Restores across lost history](restores-across-lost-history.md) | Whose folder it is, and how far two histories agree |
+| [What an export carries](what-an-export-carries.md) | Every field travels unless it is listed |
 
 ## Commands, sites and languages
 
@@ -230,6 +237,12 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Converting to netCDF](convert.md) | How an archive becomes compressed netCDF-4 files |
 | [Means by the calendar](calendar-means.md) | Days, months and years in every CF calendar, weighted by the time's bounds |
 | [No wrong row stands](masked-rows.md) | Masking a period, the streams that a folder has left, and missed steps |
+| [The netCDF layer's notes](netcdf-notes.md) | One durable record of legs, which stubs point into |
+| [What a netCDF record holds](netcdf-records.md) | Written values never become fill, a short last record waits, and ranks agree where the library does |
+| [What a launch must prove](netcdf-launch.md) | Marks for each opening, and archives that run while they have work |
+| [Accounts and views](netcdf-accounts-and-views.md) | Nothing that another account could have made is trusted, and a view counts only if netCDF read it |
+| [The model's own file](the-models-own-file.md) | One layout for views and converted files |
+| [Whole rows, and joins](whole-rows-and-joins.md) | Which rows a dataset shows, and what a join refuses |
 
 ## Checking
 

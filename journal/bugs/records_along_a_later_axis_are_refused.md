@@ -6,8 +6,8 @@
 
 **Cause.** The list was incomplete. A step is one record, so it has no place for that axis.
 
-**Fix.** The manual names the limit, and the layer is unchanged. To turn each call would take some thirty lines, but the archive and the converted file would then have `lon(time, trajectory)`, which is not the model's file.
+**Fix.** **Open.** The manual names the limit, and the layer is unchanged. To turn each call would take some thirty lines, but the archive and the converted file would then have `lon(time, trajectory)`, which is not the model's file.
 
-**Test.** `test_what_cannot_be_honoured_says_why` has the refusal.
+**Test.** `test_what_cannot_be_honoured_says_why` has the refusal, and `test_records_along_a_later_axis_are_refused` is expected to fail.
 
 **Cost.** Such files must be left out of the pattern.

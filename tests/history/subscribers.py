@@ -45,6 +45,7 @@ class Membership:
     # Rank 0 opens first and releases last. The others each open and release in between.
     at_work_on: int | None = None
     is_another_ranks_turn: bool = False
+    has_other_ranks: bool = False  # Such a group never skips a step that it has begun.
     deserted: set[int] = field(default_factory=set)  # Open when it died, or subscribed again.
 
     def note_progress(self, call: Call) -> None:
@@ -55,7 +56,7 @@ class Membership:
             self.at_work_on, self.is_another_ranks_turn = call.step, False
             self.deserted -= {call.step}
         elif call.op == "open" and call.ok:
-            self.is_another_ranks_turn = True
+            self.is_another_ranks_turn = self.has_other_ranks = True
         elif call.op == "release" and call.ok:
             if not self.is_another_ranks_turn:
                 self.at_work_on = None
@@ -91,7 +92,7 @@ class Group:
     def _judge(self, now: Membership, call: Call) -> Iterator[str]:
         step, skipped = call.step, call.details["skipped"]
         for each in skipped:
-            is_kept = each in now.opened and each not in now.deserted
+            is_kept = each in now.opened and (now.has_other_ranks or each not in now.deserted)
             if not now.terms["may_skip"] or not self._wants(now, each) or is_kept:
                 yield f"naming step {each}, which was not one to be skipped"
         now.skipped.update(skipped)

@@ -47,7 +47,7 @@ Script Subscriber::Subscribe() {
     terms_ = {.every = rng().OneOf({1U, 1U, 2U, 3U}), .from_oldest = rng().Percent(50)};
     if (rng().Percent(30)) terms_.arrays = {"absent", "a1"};
     may_have_skipped_ = false;
-    for (auto* steps : {&releasing_, &released_, &skipped_}) steps->clear();
+    for (auto* steps : {&opened_, &releasing_, &released_, &skipped_}) steps->clear();
     ChangeTerms();
     standing_ = Standing::kJoining;
   }
@@ -142,6 +142,8 @@ io::Coroutine<bool> Subscriber::TakeStep() {
                  "promise 3: step {} came after it was released or skipped: {}", step, Doing());
   NoteSkipped((*lead)->skipped);
   RequireNoneMissedBefore(step);
+  // A lone reader's step gives way to a put, if it leaves that or dies.
+  if (terms_.ranks > 1) opened_.insert(Named(step));
 
   for (Rank rank = 1; rank < terms_.ranks && !Overtaken(); ++rank) {
     const Result<StepPtr> same = co_await Open(rank, step);
@@ -203,10 +205,10 @@ void Subscriber::NoteSkipped(const std::vector<StepRange>& ranges) {
   for (const auto& [first, last, stride] : ranges) {
     for (Step step = first; step <= last; step += stride) {
       stage().report.Count("reached: step skipped", address());
-      // One that it has opened, and then left or died with, gives way to a put.
-      stage().report.Require(
-          may_have_skipped_ && step % terms_.every == 0 && !releasing_.contains(Named(step)),
-          "step {} was not one to be skipped: {}", step, Doing());
+      stage().report.Require(may_have_skipped_ && step % terms_.every == 0 &&
+                                 !opened_.contains(Named(step)) &&
+                                 !releasing_.contains(Named(step)),
+                             "step {} was not one to be skipped: {}", step, Doing());
       skipped_.insert(Named(step));
     }
   }

@@ -52,6 +52,7 @@ class Subscriber final : public RankProcess {
   bool may_have_skipped_ = false;
   // The stream names no consumers, and every step from `next_` on waits for this group.
   bool is_awaited_ = stream().declaration.consumers.empty();
+  std::set<StepName> opened_;
   std::set<StepName> releasing_;  // By its last rank.
   std::set<StepName> released_;
   std::set<StepName> skipped_;
