@@ -243,8 +243,8 @@ NodeAddresses ClusterFile::Contacts() const {
 }
 
 NodeAddresses ClusterFile::ContactsAndSpares() const {
-  NodeAddresses all = spares.nodes;
-  all.merge(Contacts());
+  NodeAddresses all = Contacts();
+  for (const auto& [id, address] : spares.nodes) all.emplace(kMaxNodes + id, address);
   return all;
 }
 

@@ -52,6 +52,7 @@ struct ClusterFile {
 
   // The nodes through which the others are found.
   [[nodiscard]] NodeAddresses Contacts() const;
+  // Either may have the outdated address of a node, so a spare is under its id plus kMaxNodes.
   [[nodiscard]] NodeAddresses ContactsAndSpares() const;
   [[nodiscard]] std::span<const Card> CardsAt(const Address& address) const;
 };

@@ -209,12 +209,12 @@ struct Tags<core::Stream> {
     field(1271, stream.lasting_note);
     field(1272, stream.readers.in_mpi_job);
     field(1360, stream.room.overtaker);
-    field(1580, stream.epochs.may_lack_later);
-    field(1581, stream.epochs.unvouched_in);
     field(1520, stream.readers.discarded_marks);
     field(1541, stream.room.allowed_bytes);
     field(1542, stream.room.crashed_at);
     field(1543, stream.room.floor_lapsed);
+    field(1580, stream.epochs.may_lack_later);
+    field(1581, stream.epochs.unvouched_in);
   }
 };
 

@@ -12,12 +12,6 @@ bool HasAllItsFragments(const Node& node) {
 
 }  // namespace
 
-bool HasAcknowledgedPut(const StagedStep& staged) {
-  const StepContents& contents = staged.contents;
-  return !contents.puts.empty() || contents.written_bytes > 0 || !contents.shared.empty() ||
-         staged.sealed.count > 0;
-}
-
 bool LacksMoreThanParity(const PlacementView& placement, const std::vector<bool>& present) {
   const Striping& striping = placement.striping;
   std::uint32_t lacking = 0;

@@ -7,9 +7,6 @@
 
 namespace sluice::core {
 
-// Then something would be lost with it.
-[[nodiscard]] bool HasAcknowledgedPut(const StagedStep& staged);
-
 // Of some stripe. `present` is by node.
 [[nodiscard]] bool LacksMoreThanParity(const PlacementView& placement,
                                        const std::vector<bool>& present);

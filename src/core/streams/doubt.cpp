@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/cluster/disk_copies.h"
-#include "core/steps/losses.h"
 #include "core/streams/beginnings.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
@@ -97,6 +96,12 @@ std::optional<Step> ListedFrom(const State& state, const Stream& stream, const S
 }
 
 }  // namespace
+
+bool HasAcknowledgedPut(const StagedStep& staged) {
+  const StepContents& contents = staged.contents;
+  return !contents.puts.empty() || contents.written_bytes > 0 || !contents.shared.empty() ||
+         staged.sealed.count > 0;
+}
 
 std::vector<Step> StepsToDrop(const State& state, const Stream& stream) {
   std::vector<Step> dropped;

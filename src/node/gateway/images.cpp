@@ -13,6 +13,7 @@
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/doubt.h"
 #include "core/streams/history.h"
 #include "core/streams/news.h"
 #include "core/streams/origin.h"

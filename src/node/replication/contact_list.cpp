@@ -48,13 +48,17 @@ ContactList::ContactList(const Self& self, const core::Overview& state, io::Loop
       spares_(self.cluster.spares) {}
 
 void ContactList::Review() {
+  // Until it has joined, the ledger may have the addresses of an earlier job.
+  if (state_.FindNode(self_.receipt()) == nullptr) return;
   if (!write_ || writing_ || std::exchange(reviewed_map_, state_.map_version) == state_.map_version)
     return;
   const wire::NodeAddresses contacts = self_.cluster.Contacts();
-  const bool outdated = !spares_.nodes.empty() && spares_.founding != state_.founding();
+  const bool contacts_do = OutlastCoveredFault(state_, contacts, {});
+  const bool outdated =
+      !spares_.nodes.empty() && (contacts_do || spares_.founding != state_.founding());
   if (!outdated && OutlastCoveredFault(state_, contacts, spares_.nodes)) return;
   wire::SpareContacts spares{state_.founding()};
-  if (!OutlastCoveredFault(state_, contacts, {})) spares.nodes = ChooseSpares(state_, contacts);
+  if (!contacts_do) spares.nodes = ChooseSpares(state_, contacts);
   if (!outdated && !OutlastCoveredFault(state_, contacts, spares.nodes)) return;
   spares_ = spares;
   writing_ = true;
