@@ -14,6 +14,7 @@ def test_library_drain_blocks_founding(lab: Lab) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
     cluster.start(3)
+    cluster.awaits_notes = True  # A drain marks the node's note, which a slow disk may yet lack.
     cluster.await_protected(4)
     cluster.connect().drain_node(3)
     cluster.processes[3].wait(PATIENCE)
