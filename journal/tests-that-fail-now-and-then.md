@@ -185,3 +185,6 @@ Two runs of the release candidate, at loads of 100 to 200, failed three more:
 
 `library_drain_blocks_founding` failed once in six runs, at a load of 120. The founders still named the drained node as one that might have the ledger. By reading, the drain had marked that
 node's note before the node had written it, so the test now waits for the note, as it does for the founders'. The race is still in the product. It costs a sentence in the status, and the same consent goes on.
+
+`relaunched_stage_deadlocks_behind_waiting_step` once found a rank's output empty, and passed eight times after. By reading, the lab had read the rank's first line through a buffer, which took the refusal with it, and
+`communicate` with a timeout reads past that buffer. A rank's pipes now have none.

@@ -64,7 +64,8 @@ class Lab:
             "client = sluice.connect()\n"
         )
         words = [*place, sys.executable, "-u", "-c", head + textwrap.dedent(program)]
-        process = Rank([*map(str, words)], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        # With a buffer, `communicate` would miss a second line that came with the first.
+        process = Rank([*map(str, words)], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert process.stdout.readline(), "the rank failed"
         return process
 

@@ -52,6 +52,7 @@ def test_lagging_script_called_late(lab: Lab) -> None:
     expect(got.code == 75, got)
 
 
+@pytest.mark.usefixtures("one_run")
 def test_catching_up_rank_stays_late(lab: Lab) -> None:
     """The same holds for a rank that was late once, and is putting again."""
     cluster = lab.up()
