@@ -36,6 +36,7 @@ void Subscriber::CatchUp() {
 
 void Subscriber::ChangeTerms() {
   terms_.ranks = rng().OneOf({1U, 1U, 2U, 3U});
+  if (terms_.ranks == 1) opened_.clear();  // What a lone reader has left may be skipped.
   terms_.max_lag = rng().Percent(50) ? std::optional(rng().OneOf({1U, 1U, 5U})) : std::nullopt;
   may_have_skipped_ = may_have_skipped_ || terms_.max_lag;
   standing_ = Standing::kChanging;
