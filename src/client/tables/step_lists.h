@@ -94,6 +94,8 @@ class StepLists {
   CutTurn::Lines awaited_cuts_;
   // By their puts' places: the tables that unfinished calls found lost, and under which map.
   std::map<Digest, Error> lost_tables_;
+  // Likewise, the fewest tables among which each has been in a fetch that met a loss.
+  std::map<Digest, std::size_t> suspects_;
   std::uint64_t lost_tables_in_ = 0;
 };
 

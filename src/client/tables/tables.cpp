@@ -128,8 +128,10 @@ Steps<std::vector<StepLists::Table>> StepLists::ReadTables(Tries& tries, const L
   }
   tables_read_ += tables.size();
   // To find the lost ones takes a few round trips for each, so a repeated call goes on from there.
-  if (std::exchange(lost_tables_in_, gateway_.map_version()) != gateway_.map_version())
+  if (std::exchange(lost_tables_in_, gateway_.map_version()) != gateway_.map_version()) {
     lost_tables_.clear();
+    suspects_.clear();
+  }
   for (Table& table : tables) {
     const auto known = lost_tables_.find(table.place);
     if (known == lost_tables_.end()) continue;
@@ -142,7 +144,10 @@ Steps<std::vector<StepLists::Table>> StepLists::ReadTables(Tries& tries, const L
     const Status read = co_await FetchTables(tries, lookup, std::span(rest), lost);
     if (!read) co_return Fail(read.error());
   }
-  for (const Table& table : tables) lost_tables_.erase(table.place);
+  for (const Table& table : tables) {
+    lost_tables_.erase(table.place);
+    suspects_.erase(table.place);
+  }
   std::erase_if(tables, [](const Table& table) { return table.bytes.empty(); });
   co_return tables;
 }
@@ -163,22 +168,27 @@ Steps<void> StepLists::JoinTables(std::span<Table> tables, Cut& cut) {
 
 Steps<void> StepLists::FetchTables(Tries& tries, const Lookup& lookup, std::span<Table> tables,
                                    std::optional<Error>& lost) {
-  auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, {}, lookup.index,
-                       [&] { return PrepareTables(lookup, tables); });
-  Status read = co_await fetched;
-  // An error that names a step is the ledger's, and concerns every table.
-  if (read || read.error().code != Code::kDataLost || read.error().step) {
-    co_return read;
-  }
-  if (tables.size() == 1) {
-    tables.front().bytes.clear();
-    lost = read.error();
-    lost_tables_.emplace(tables.front().place, read.error());
-    co_return Status();
+  const auto has_failed_among_as_few = [&](const Table& table) {
+    const auto suspect = suspects_.find(table.place);
+    return suspect != suspects_.end() && suspect->second <= tables.size();
+  };
+  if (std::ranges::none_of(tables, has_failed_among_as_few)) {
+    auto fetched = Fetch(liaison_, carrier_, tries, lookup.stream, {}, lookup.index,
+                         [&] { return PrepareTables(lookup, tables); });
+    const Status all = co_await fetched;
+    // An error that names a step is the ledger's, and concerns every table.
+    if (all || all.error().code != Code::kDataLost || all.error().step) co_return all;
+    if (tables.size() == 1) {
+      tables.front().bytes.clear();
+      lost = all.error();
+      lost_tables_.emplace(tables.front().place, all.error());
+      co_return Status();
+    }
+    for (const Table& table : tables) suspects_[table.place] = tables.size();
   }
   const std::size_t half = tables.size() / 2;
   auto first = FetchTables(tries, lookup, tables.first(half), lost);
-  read = co_await first;
+  const Status read = co_await first;
   if (!read) co_return read;
   auto second = FetchTables(tries, lookup, tables.subspan(half), lost);
   co_return co_await second;
