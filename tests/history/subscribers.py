@@ -45,18 +45,21 @@ class Membership:
     # Rank 0 opens first and releases last. The others each open and release in between.
     at_work_on: int | None = None
     is_another_ranks_turn: bool = False
-    has_other_ranks: bool = False  # Such a group never skips a step that it has begun.
+    may_be_alone: bool = False  # A group of several ranks never skips a step that it has begun.
     deserted: set[int] = field(default_factory=set)  # Open when it died, or subscribed again.
 
     def note_progress(self, call: Call) -> None:
-        if call.op == "subscribe" and self.at_work_on is not None:
-            self.deserted.add(self.at_work_on)
-            self.at_work_on = None
+        if call.op == "subscribe":
+            asks_for_one = call.details["ranks"] == 1
+            if self.at_work_on is not None and (self.may_be_alone or asks_for_one):
+                self.deserted.add(self.at_work_on)
+                self.at_work_on = None
+            self.may_be_alone = asks_for_one or (self.may_be_alone and not call.ok)
         elif call.op == "next" and call.ok:
             self.at_work_on, self.is_another_ranks_turn = call.step, False
             self.deserted -= {call.step}
         elif call.op == "open" and call.ok:
-            self.is_another_ranks_turn = self.has_other_ranks = True
+            self.is_another_ranks_turn = True
         elif call.op == "release" and call.ok:
             if not self.is_another_ranks_turn:
                 self.at_work_on = None
@@ -81,6 +84,7 @@ class Group:
             self._done.add(call.details["step"])
         elif call.op == "subscribe" and call.ok and not self._now:
             self._now = Membership(call.details, call.details["first"])
+            self._now.note_progress(call)
         elif is_refused_monitor(call) and self._now:
             yield f"{call}, though it is no new group"
         elif call.op == "get" and call.ok:
@@ -92,7 +96,7 @@ class Group:
     def _judge(self, now: Membership, call: Call) -> Iterator[str]:
         step, skipped = call.step, call.details["skipped"]
         for each in skipped:
-            is_kept = each in now.opened and (now.has_other_ranks or each not in now.deserted)
+            is_kept = each in now.opened and each not in now.deserted
             if not now.terms["may_skip"] or not self._wants(now, each) or is_kept:
                 yield f"naming step {each}, which was not one to be skipped"
         now.skipped.update(skipped)

@@ -18,6 +18,7 @@ class SubscriberTest(unittest.TestCase):
             history.call(f"declare {step}", "p0", "declare", step, step=step, arrays=arrays)
             history.put(f"put {step}", "p0", step + 0.5, step, f"v{step}")
         history.call("join", "c0", "subscribe", 1, every=2, arrays=["a"], may_skip=True, first=2)
+        self.calls["join"]["ranks"] = 2
         for step, skipped in ((2, []), (8, [6])):
             history.call(f"next {step}", "c0", "next", step + 1, step=step, skipped=skipped)
             history.call(f"open {step}", "c0", "open", step + 2, step=step, skipped=skipped)
@@ -35,10 +36,10 @@ class SubscriberTest(unittest.TestCase):
 
     def test_a_monitor_is_refused_only_while_steps_may_wait(self) -> None:
         terms = {"every": 1, "arrays": [], "may_skip": True, "from_oldest": False, "first": 11}
-        self.history.call("monitor", "c1", "subscribe", 30, "conflict")
+        self.history.call("monitor", "c1", "subscribe", 30, "conflict", ranks=1)
         self.calls["monitor"] |= terms
         self.assert_found("")
-        self.history.call("analysis", "p1", "subscribe", 25)
+        self.history.call("analysis", "p1", "subscribe", 25, ranks=1)
         self.calls["analysis"] |= terms | {"may_skip": False}
         self.assert_found("conflict")
         self.history.call("leaving", "c0", "unsubscribe", 27)
@@ -66,9 +67,11 @@ class SubscriberTest(unittest.TestCase):
         self.calls["end"]["skipped"] = [8, 10]
         self.assert_found("naming step 8")
 
-    def test_only_a_step_that_was_left_open_may_be_skipped(self) -> None:
+    def test_only_a_step_that_a_lone_reader_left_open_may_be_skipped(self) -> None:
         self.calls["end"]["skipped"] = [8, 10]
-        self.history.call("again", "c0", "subscribe", 15, every=2, arrays=["a"], may_skip=True)
+        self.history.call("again", "c0", "subscribe", 15, ranks=3)
+        self.assert_found("naming step 8")
+        self.calls["again"]["ranks"] = 1
         self.assert_found("")
         self.history.call("last release", "c0", "release", 13, step=8)
         self.assert_found("naming step 8")

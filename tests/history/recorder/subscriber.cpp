@@ -52,7 +52,8 @@ class Subscriber {
   Status Join(bool from_oldest) {
     Subscription terms = terms_;
     terms.from_oldest = from_oldest;
-    const Json asked{{"every", terms_.every},
+    const Json asked{{"ranks", terms_.ranks},
+                     {"every", terms_.every},
                      {"arrays", terms_.arrays},
                      {"from_oldest", from_oldest},
                      {"may_skip", terms_.max_lag.has_value()}};
