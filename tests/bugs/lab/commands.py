@@ -38,6 +38,7 @@ def run(
     env: Mapping[str, str] | None = None,
     cwd: Path | None = None,
     quiet: bool = False,
+    timeout: float = LONGEST_COMMAND,
 ) -> Outcome:
     """`env` is added to the environment."""
     command = [str(word) for word in words]
@@ -47,7 +48,7 @@ def run(
         env=os.environ | dict(env or {}),
         cwd=cwd,
         capture_output=True,
-        timeout=LONGEST_COMMAND,
+        timeout=timeout,
         check=False,
     )
     error = ended.stderr.decode(errors="replace")

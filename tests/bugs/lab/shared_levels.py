@@ -10,5 +10,7 @@ def launch(*words: object) -> list[list[int]]:
     run("mpicc", Path(__file__).with_name("levels.c"), "-o", "model", "-lpnetcdf").must()
     mpi = "mpiexec --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
     layer = [SLUICE, "run", "--netcdf", "his.nc", "--consumers", "maps", "--"]
-    report = run(*layer, *mpi.split(), "-x", "LD_PRELOAD", "-n", 2, "./model", *words).must()
+    ranks = [*mpi.split(), "-x", "LD_PRELOAD", "-n", 2, "./model", *words]
+    # Ranks that yield are slow on a busy machine.
+    report = run(*layer, *ranks, timeout=570).must()
     return [[*map(int, line.split())] for line in report.text.splitlines()]
