@@ -12,5 +12,5 @@ def launch(*words: object) -> list[list[int]]:
     layer = [SLUICE, "run", "--netcdf", "his.nc", "--consumers", "maps", "--"]
     ranks = [*mpi.split(), "-x", "LD_PRELOAD", "-n", 2, "./model", *words]
     # Ranks that yield are slow on a busy machine.
-    report = run(*layer, *ranks, timeout=570).must()
+    report = run(*layer, *ranks, env={"TMPDIR": str(Path.cwd())}, timeout=570).must()
     return [[*map(int, line.split())] for line in report.text.splitlines()]
