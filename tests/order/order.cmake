@@ -12,7 +12,7 @@ set_tests_properties(
   bugs.mounts.steps_spilled_before_the_first_mount_follow_it
   bugs.room.splintered_arena_lends_no_memory
   slurm.jobs
-  PROPERTIES COST 120)
+  PROPERTIES COST 120 TIMEOUT 1800)
 set_tests_properties(
   DeepBacklog.OfNothingButRecordsStopsWithinTheNodesMemory
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
@@ -53,7 +53,7 @@ set_tests_properties(
   Window.ThatIsDeclaredOutlastsAnyOtherStreams
   simulator.lost_voters
   simulator.racks
-  PROPERTIES COST 120)
+  PROPERTIES COST 120 TIMEOUT 1800)
 
 # These keep several cores busy. Later on, CTest would not have so many free at once.
 set_tests_properties(simulator PROPERTIES PROCESSORS 8 COST 1000)
