@@ -12,7 +12,7 @@ set_tests_properties(
   bugs.mounts.steps_spilled_before_the_first_mount_follow_it
   bugs.room.splintered_arena_lends_no_memory
   slurm.jobs
-  PROPERTIES COST 120 TIMEOUT 1800)
+  PROPERTIES COST 120)
 set_tests_properties(
   DeepBacklog.OfNothingButRecordsStopsWithinTheNodesMemory
   RoundTrip.AnySelectionIsRightBeforeAndAfterAsManyLossesAsParities
@@ -51,6 +51,8 @@ set_tests_properties(
   "Namings/Runs.NeverShareAStep/1-byte object <03>"
   RelaunchedStage.CanAlwaysGoOnUnderItsFirstName
   Window.ThatIsDeclaredOutlastsAnyOtherStreams
+  WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/false
+  WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/true
   simulator.lost_voters
   simulator.racks
   PROPERTIES COST 120 TIMEOUT 1800)
