@@ -4,13 +4,13 @@
 #include <glob.h>
 #include <sys/file.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/un.h>
 
 #include <filesystem>
 
+#include "io/doorbell.h"
 #include "io/shared_segment.h"
+#include "io/thread_states.h"
 
 namespace sluice::io {
 namespace {
@@ -58,63 +58,49 @@ Descriptor Join(const std::filesystem::path& path) {
   return {};
 }
 
-// A name in the abstract namespace, which goes with its socket.
-sockaddr_un AddressOf(Neighbours::Bell bell) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "sluice-bell-{:016x}", bell);
-  return address;
-}
-
 class HostNeighbours final : public Neighbours, private Watcher {
  public:
   HostNeighbours(EpollLoop& loop, std::string_view name, std::size_t bytes, Task on_ring)
-      : loop_(loop),
-        on_ring_(std::move(on_ring)),
-        bell_(loop.Random()),
-        socket_(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+      : loop_(loop), on_ring_(std::move(on_ring)), bell_(loop.Random()) {
     struct stat network {};
     stat("/proc/self/ns/net", &network);
     path_ = fmt::format("{}/{}{}-{}", kFolder, Prefix(), network.st_ino, name);
     file_ = Join(path_);
-    if (file_) shared_ = ShareSegment(file_, bytes, bell_);
+    if (file_) shared_ = ShareSegment(file_, bytes, loop.Random());
     void* const at =
         shared_ ? shared_.get()
                 : mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (at == MAP_FAILED) throw std::bad_alloc();
     memory_ = {static_cast<std::byte*>(at), bytes};
 
-    const sockaddr_un address = AddressOf(bell_);
-    if (bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
-      std::ignore = loop.Watch(socket_, *this, EPOLLIN);
-    }
+    if (bell_.socket()) std::ignore = loop.Watch(bell_.socket(), *this, EPOLLIN);
   }
   HostNeighbours(const HostNeighbours&) = delete;
   HostNeighbours& operator=(const HostNeighbours&) = delete;
   ~HostNeighbours() override {
-    loop_.Unwatch(socket_);
+    loop_.Unwatch(bell_.socket());
     if (!shared_) munmap(memory_.data(), memory_.size());
     if (file_) RemoveIfUnused(file_, path_);
   }
 
   ByteSpan memory() override { return memory_; }
-  [[nodiscard]] Bell own_bell() const override { return bell_; }
-  void Ring(Bell bell) override {
-    const sockaddr_un address = AddressOf(bell);
-    sendto(socket_.get(), nullptr, 0, MSG_NOSIGNAL, reinterpret_cast<const sockaddr*>(&address),
-           sizeof address);
+  [[nodiscard]] Bell own_bell() const override { return bell_.name(); }
+  void Ring(Bell bell) override { bell_.Ring(bell); }
+  [[nodiscard]] Thread own_thread() const override { return OwnThread(); }
+  Sighting Sight(Thread thread) override {
+    const Descriptor* const record = bell_.RecordOf(thread);
+    return record != nullptr ? SightByRecord(*record) : SightByNumber(thread);
   }
 
  private:
   void Serve(std::uint32_t /*events*/) override {
-    std::array<mmsghdr, 16> rings{};  // More than a socket queues.
-    recvmmsg(socket_.get(), rings.data(), rings.size(), 0, nullptr);
+    bell_.Answer();
     on_ring_();
   }
 
   EpollLoop& loop_;
   Task on_ring_;
-  Bell bell_;
-  Descriptor socket_;
+  Doorbell bell_;
   std::filesystem::path path_;
   Descriptor file_;
   SharedSegment shared_;

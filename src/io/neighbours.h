@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/basics.h"
+#include "io/sighting.h"
 
 namespace sluice::io {
 
@@ -10,6 +11,7 @@ namespace sluice::io {
 class Neighbours {
  public:
   using Bell = std::uint64_t;
+  using Thread = std::uint64_t;  // 0: nobody.
 
   virtual ~Neighbours() = default;
   // The same bytes for them all, aligned to a cache line, and zeros at first.
@@ -17,6 +19,11 @@ class Neighbours {
   [[nodiscard]] virtual Bell own_bell() const = 0;
   // Never blocks. Rings may merge, or be lost.
   virtual void Ring(Bell bell) = 0;
+  // The one that calls. It is cheap enough to leave in the memory with each sign of life.
+  [[nodiscard]] virtual Thread own_thread() const = 0;
+  // It asks the kernel, so it is for a thread that is late: see io/vigil.h. Of another PID
+  // namespace it knows only those that have lately rung its bell.
+  [[nodiscard]] virtual Sighting Sight(Thread thread) = 0;
 };
 
 // Processes in different time namespaces may see each other's times as in the future.

@@ -61,7 +61,8 @@ class CombinedGets::Get final : public Transfer {
     Line::Fares fares;                   // They are the first orders of these,
     std::optional<MergedOrders> merged;  // which are none if it runs the get's own job.
     std::unique_ptr<Job> running;
-    Instant began_at;
+    Instant renewed_at;
+    Duration standstill{};         // Without the time in which this process waited for a core.
     bool holds_rest_back = false;  // So that others may join them meanwhile.
     io::Lifetime lifetime;
   };
@@ -215,7 +216,7 @@ class CombinedGets::Get final : public Transfer {
     if (!trip->fares.empty()) {
       io::Span("get/carry").End();
       all_.expecting_company_ = kGetsThatExpectCompany;
-      own_->errand->NoteMoved(trip->began_at = context_.loop.Now());
+      own_->errand->NoteMoved(trip->renewed_at = context_.loop.Now());
       Renew(trip);
     }
     return std::make_shared<const GetJob>(std::move(job));
@@ -224,9 +225,13 @@ class CombinedGets::Get final : public Transfer {
   void Renew(Trips::iterator trip) {
     for (const auto& fare : trip->fares) fare->Renew();
     context_.loop.After(kFareRenewal, trip->lifetime.Guard([this, trip] {
-      const Instant moved_at = std::max(trip->began_at, trip->running->progressed_at());
+      const Instant now = context_.loop.Now();
+      const Instant before = std::exchange(trip->renewed_at, now);
+      const Instant moved_at = trip->running->progressed_at();
+      if (moved_at > before) trip->standstill = {};
+      trip->standstill += std::min(now - std::max(before, moved_at), kFareRenewal);
       const Duration patience = kLongestStandstill + trip->running->UsualPatience();
-      moved_at + patience < context_.loop.Now() ? GoAlone(trip) : Renew(trip);
+      trip->standstill > patience ? GoAlone(trip) : Renew(trip);
     }));
   }
 

@@ -4,12 +4,14 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Line::Memory, or in any request.
-constexpr int kLineVersion = 2;
+constexpr int kLineVersion = 3;
 constexpr std::size_t kSlots = 2048;
 // An owner that waits shows life this often. Nobody takes its request once it has not for so long,
 // and anybody may take its slot.
 constexpr Duration kTicketRenewal = 250ms;
 constexpr Duration kTicketLapse = 1s;
+// An owner that is carried looks this often, and so finds a renewal unless its carrier is late.
+constexpr Duration kFareCheck = 2 * kFareRenewal;
 // So that one request cannot push many others out.
 constexpr std::size_t kLeastRequestsInRing = 64;
 
@@ -33,8 +35,9 @@ struct alignas(kCacheLineBytes) Line::Slot {
   std::atomic<std::uint64_t> place;
   std::atomic<std::uint64_t> weight;
   std::atomic<std::uint32_t> lane;
-  std::atomic<std::uint64_t> load;  // Names all that its carrier took with it.
-  std::atomic<std::uint64_t> beat;  // Its carrier's.
+  std::atomic<std::uint64_t> load;              // Names all that its carrier took with it.
+  std::atomic<std::uint64_t> beat;              // Its carrier's,
+  std::atomic<io::Neighbours::Thread> carrier;  // and the thread that made it.
   ParcelRing::SharedPlace request;
   ParcelRing::SharedPlace reply;
 
@@ -72,6 +75,7 @@ std::unique_ptr<Line::Ticket> Line::Offer(Terms terms, const std::function<Bytes
     if (request.size() > requests_.size() / kLeastRequestsInRing) return nullptr;
     slot.request.Store(requests_.Write(id + kWaiting, request));
     slot.bell = neighbours_->own_bell();
+    slot.carrier = 0;
     slot.kind = terms.kind;
     slot.place = terms.place;
     slot.weight = terms.weight;
@@ -115,6 +119,7 @@ std::uint64_t Line::Choice::Take(std::uint32_t lane, std::uint64_t room, Fares& 
     if (its_lane != lane || weight > room) continue;
     if (!Change(slot->state, id + kWaiting, id + kTaken)) continue;
     slot->load = load_;
+    slot->carrier = line_.neighbours_->own_thread();
     room -= weight;
     fares.push_back(std::make_unique<Fare>(line_, *slot, id, load_));
     line_.neighbours_->Ring(slot->bell);
@@ -133,7 +138,8 @@ Line::Ticket::Ticket(Line& line, Slot& slot, std::uint64_t id, Listener listener
       slot_(slot),
       id_(id),
       listener_(std::move(listener)),
-      seen_state_(id + kWaiting) {
+      seen_state_(id + kWaiting),
+      vigil_(kFareCheck) {
   line.tickets_.push_back(*this);
   LookIn(kTicketRenewal);
 }
@@ -164,6 +170,7 @@ Line::Fares Line::Ticket::TakeOver() {
     const std::uint64_t state = slot.state;
     if (&slot == &slot_ || state % kPhases != kTaken || !Change(slot.load, silent, load)) continue;
     fares.emplace_back(std::make_unique<Fare>(line_, slot, state - kTaken, load))->Renew();
+    line_.neighbours_->Ring(slot.bell);  // So that one of another PID namespace can sight it.
   }
   return fares;
 }
@@ -175,20 +182,27 @@ void Line::Ticket::LookIn(Duration delay) {
   delay == 0s ? line_.loop_.Post(std::move(look)) : line_.loop_.After(delay, std::move(look));
 }
 
+bool Line::Ticket::CarrierIsSilent(Instant now) {
+  if (const std::uint64_t beat = slot_.beat; std::exchange(seen_beat_, beat) != beat) {
+    vigil_.Heard(now);
+    return false;
+  }
+  // This thread may lose its core at any point, so it looks again after asking.
+  return vigil_.Look(*line_.neighbours_, slot_.carrier, now) >= kFarePatience &&
+         slot_.beat == seen_beat_ && slot_.state == seen_state_;
+}
+
 void Line::Ticket::Look() {
   const Instant now = line_.loop_.Now();
   const std::uint64_t state = slot_.state;
-  const std::uint64_t beat = slot_.beat;
-  if (state != seen_state_ || beat != seen_beat_) heard_at_ = now;
-  seen_state_ = state;
-  seen_beat_ = beat;
+  if (std::exchange(seen_state_, state) != state) vigil_.Heard(now);
   if (state - id_ < kPhases) slot_.alive_at = now;
   waits_ &= state == id_ + kWaiting;
   if (waits_) return LookIn(kTicketRenewal);
 
   const Listener listener = listener_;
-  if (state == id_ + kTaken && now - heard_at_ < kFarePatience) {
-    LookIn(kFareRenewal);
+  if (state == id_ + kTaken && !CarrierIsSilent(now)) {
+    LookIn(kFareCheck);
     return listener(News::kCarried);
   }
   unlink();
@@ -211,6 +225,7 @@ std::optional<Bytes> Line::Fare::ReadRequest() const {
 
 bool Line::Fare::Renew() {
   if (slot_.state != id_ + kTaken || slot_.load != load_) return false;
+  slot_.carrier = line_.neighbours_->own_thread();
   ++slot_.beat;
   return true;
 }

@@ -9,13 +9,14 @@
 #include <boost/intrusive/list.hpp>
 
 #include "io/loop.h"
+#include "io/vigil.h"
 #include "transfer/combining/parcel_ring.h"
 
 namespace sluice::transfer {
 
 // A carrier renews its fares this often,
 inline constexpr Duration kFareRenewal = 20ms;
-// and their owners go on without it after this long.
+// and their owners go on without it after so much silence, as an io::Vigil counts that.
 inline constexpr Duration kFarePatience = 80ms;
 
 class Line {
@@ -68,6 +69,7 @@ class Line {
 
     void LookIn(Duration delay);
     void Look();
+    [[nodiscard]] bool CarrierIsSilent(Instant now);
 
     Line& line_;
     Slot& slot_;
@@ -75,7 +77,7 @@ class Line {
     Listener listener_;
     std::uint64_t seen_state_;
     std::uint64_t seen_beat_ = 0;
-    Instant heard_at_;
+    io::Vigil vigil_;
     bool waits_ = true;        // Once that has ended, no state of the slot brings it back.
     std::uint64_t looks_ = 0;  // Only the last one that was planned takes place.
     io::Lifetime lifetime_;

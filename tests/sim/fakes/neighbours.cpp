@@ -1,5 +1,7 @@
 #include "sim/fakes/neighbours.h"
 
+#include <algorithm>
+
 #include <boost/align/aligned_allocator.hpp>
 
 namespace sluice::sim {
@@ -11,8 +13,13 @@ struct Neighbourhoods::Shared {
 
 class Neighbourhoods::Member final : public io::Neighbours {
  public:
-  Member(Scheduler& scheduler, Strand* strand, std::shared_ptr<Shared> shared, io::Task on_ring)
-      : shared_(std::move(shared)), bell_(scheduler.rng().Next()) {
+  Member(Neighbourhoods& all, Strand* strand, std::shared_ptr<Shared> shared, io::Task on_ring)
+      : threads_(all.threads_),
+        shared_(std::move(shared)),
+        bell_(all.scheduler_.rng().Next()),
+        thread_(std::ranges::find(threads_, strand) - threads_.begin()) {
+    if (thread_ == threads_.size()) all.threads_.push_back(strand);
+    Scheduler& scheduler = all.scheduler_;
     shared_->bells[bell_] = [&scheduler, strand, task = lifetime_.Guard(std::move(on_ring))] {
       scheduler.At(scheduler.Now() + 5us, strand, task);
     };
@@ -28,10 +35,20 @@ class Neighbourhoods::Member final : public io::Neighbours {
       found->second();
     }
   }
+  [[nodiscard]] Thread own_thread() const override { return thread_; }
+  io::Sighting Sight(Thread thread) override {
+    using enum io::Sighting::State;
+    if (thread == 0 || thread >= threads_.size()) return {};
+    const Strand& strand = *threads_[thread];
+    if (strand.dead) return {kHalted};
+    return {strand.paused ? strand.paused_as : kBlocked};  // It sleeps between its tasks.
+  }
 
  private:
+  const std::vector<const Strand*>& threads_;
   std::shared_ptr<Shared> shared_;
   Bell bell_;
+  Thread thread_;
   io::Lifetime lifetime_;
 };
 
@@ -43,7 +60,7 @@ std::unique_ptr<io::Neighbours> Neighbourhoods::Meet(Site site, std::string_view
     known = shared = std::make_shared<Shared>();
     shared->memory.resize(bytes);
   }
-  return std::make_unique<Member>(scheduler_, site.strand, std::move(shared), std::move(on_ring));
+  return std::make_unique<Member>(*this, site.strand, std::move(shared), std::move(on_ring));
 }
 
 std::vector<ByteSpan> Neighbourhoods::MemoriesNamed(std::string_view part) const {

@@ -24,6 +24,7 @@ class Neighbourhoods {
   class Member;
 
   Scheduler& scheduler_;
+  std::vector<const Strand*> threads_{nullptr};  // By their numbers.
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Shared>> by_host_and_name_;
 };
 

@@ -11,6 +11,7 @@ namespace sluice::sim {
 // What stands for a thread: its events can be held back, or dropped for good.
 struct Strand {
   bool paused = false;
+  io::Sighting::State paused_as = io::Sighting::State::kBlocked;  // To its neighbours.
   bool dead = false;
   std::vector<io::Task> held;
 };

@@ -30,6 +30,11 @@ std::unique_ptr<io::Neighbours> FakeLoop::Meet(std::string_view name, std::size_
   return world_.neighbourhoods_.Meet({&host_, &strand_}, name, bytes, std::move(on_ring));
 }
 
+void FakeLoop::Pause(io::Sighting::State as) {
+  strand_.paused = true;
+  strand_.paused_as = as;
+}
+
 void FakeLoop::Resume() { world_.Resume(strand_); }
 
 void Process::Listen(std::uint16_t port, FakeLoop& loop, Network::Accept accept) {
@@ -37,7 +42,11 @@ void Process::Listen(std::uint16_t port, FakeLoop& loop, Network::Accept accept)
 }
 
 void Process::Pause() {
-  for (FakeLoop& loop : loops_) loop.Pause();
+  for (FakeLoop& loop : loops_) loop.Pause(io::Sighting::State::kHalted);
+}
+
+void Process::Starve() {
+  for (FakeLoop& loop : loops_) loop.Starve();
 }
 
 void Process::Resume() {

@@ -32,8 +32,10 @@ class FakeLoop final : public io::Loop {
   std::unique_ptr<io::Neighbours> Meet(std::string_view name, std::size_t bytes,
                                        io::Task on_ring) override;
 
-  // As if its thread were starved or blocked. The clock goes on.
-  void Pause() { strand_.paused = true; }
+  // Its thread runs no more until Resume, and its neighbours see it so. The clock goes on.
+  void Pause(io::Sighting::State as = io::Sighting::State::kBlocked);
+  // As if it waited for a core.
+  void Starve() { Pause(io::Sighting::State::kRunnable); }
   void Resume();
 
  private:
@@ -56,6 +58,7 @@ class Process {
 
   // Connections are still accepted, and fill their windows.
   void Pause();
+  void Starve();
   void Resume();
   // Its tasks are destroyed, its peers are told, and its memory is not touched again. Then destroy
   // the objects that ran in it. Not to be called from one of its own tasks.

@@ -1,7 +1,12 @@
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/wait.h>
 
+#include <atomic>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "io/event_loop.h"
 
@@ -18,6 +23,33 @@ class NeighboursTest : public testing::Test {
       if (entry.path().native().ends_with(name_)) return entry;
     }
     return {};
+  }
+  // For a child process, which leaves its thread in the memory, rings, and spins.
+  [[noreturn]] void SpinBeside(Neighbours::Bell bell) {
+    const auto loop = EventLoop::Create().value();
+    const auto own = loop->Meet(name_, 4096, [] {});
+    ThreadIn(*own) = own->own_thread();
+    while (true) own->Ring(bell);
+  }
+  static std::atomic_ref<Neighbours::Thread> ThreadIn(Neighbours& neighbours) {
+    return std::atomic_ref(*reinterpret_cast<Neighbours::Thread*>(neighbours.memory().data()));
+  }
+  bool ComesToBe(Neighbours& watcher, Sighting::State state) {
+    const Instant deadline = loop_->Now() + 60s;
+    while (watcher.Sight(ThreadIn(watcher)).state != state) {
+      if (loop_->Now() > deadline) return false;
+      loop_->RunOnce(1ms);
+    }
+    return true;
+  }
+  void ExpectToSightItsFates(Neighbours& watcher, pid_t child) {
+    EXPECT_TRUE(ComesToBe(watcher, Sighting::State::kRunnable));
+    kill(child, SIGSTOP);
+    EXPECT_TRUE(ComesToBe(watcher, Sighting::State::kHalted));
+    kill(child, SIGCONT);
+    EXPECT_TRUE(ComesToBe(watcher, Sighting::State::kRunnable));
+    kill(child, SIGKILL);
+    EXPECT_TRUE(ComesToBe(watcher, Sighting::State::kHalted));
   }
   [[nodiscard]] bool HasAFile() const { return !File().empty(); }
 
@@ -41,6 +73,45 @@ TEST_F(NeighboursTest, ABellReachesItsOwnerAndNeverBlocks) {
   for (int ring = 0; ring < 10'000; ++ring) first->Ring(second->own_bell());
   while (rings_ == 0) loop_->RunOnce(1s);
   EXPECT_LT(rings_, 10'000);
+}
+
+TEST_F(NeighboursTest, TheySeeWhetherAThreadWantsACore) {
+  const auto watcher = Meet();
+  EXPECT_EQ(watcher->Sight(0).state, Sighting::State::kUnknown);
+  EXPECT_EQ(watcher->Sight(watcher->own_thread()).state, Sighting::State::kRunnable);
+  std::atomic_flag woken;
+  std::thread sleeper([&] {
+    ThreadIn(*watcher) = watcher->own_thread();
+    woken.wait(false);
+  });
+  EXPECT_TRUE(ComesToBe(*watcher, Sighting::State::kBlocked));
+  woken.test_and_set();
+  woken.notify_one();
+  sleeper.join();
+  EXPECT_TRUE(ComesToBe(*watcher, Sighting::State::kHalted));
+}
+
+TEST_F(NeighboursTest, TheySeeAProcessStopAndDie) {
+  const auto watcher = Meet();
+  const pid_t child = fork();
+  if (child == 0) SpinBeside(watcher->own_bell());
+  ExpectToSightItsFates(*watcher, child);
+  waitpid(child, nullptr, 0);
+  EXPECT_EQ(watcher->Sight(ThreadIn(*watcher)).state, Sighting::State::kHalted);
+}
+
+TEST_F(NeighboursTest, TheySeeOneThatRingsFromAnotherPidNamespace) {
+  const auto watcher = Meet();
+  pid_t child = -1;
+  // A thread of its own, since all of that thread's later children go to the namespace.
+  std::thread([&] {
+    if (unshare(CLONE_NEWPID) == 0) child = fork();
+    if (child == 0) SpinBeside(watcher->own_bell());
+  }).join();
+  if (child < 0) GTEST_SKIP() << "it needs root";
+  ExpectToSightItsFates(*watcher, child);
+  waitpid(child, nullptr, 0);
+  EXPECT_EQ(watcher->Sight(ThreadIn(*watcher)).state, Sighting::State::kHalted);
 }
 
 TEST_F(NeighboursTest, TheLastToLeaveRemovesTheFile) {

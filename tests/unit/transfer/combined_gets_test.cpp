@@ -295,6 +295,44 @@ TEST(CombinedGets, CarriersOfLanesThatStopDelayTheOthersByUnderAQuarterSecond) {
   }
 }
 
+// Each in turn gets no core for a while, as on a host that has too few.
+TEST(CombinedGets, ReadersThatWaitForACoreFetchTheirBytesOnce) {
+  for (const NodeId nodes : {Columns::kInOneLane, Columns::kInManyLanes}) {
+    SCOPED_TRACE(nodes);
+    const auto bytes_fetched = [nodes](bool starved) {
+      Columns step(1, nodes);
+      sim::World& world = step.rig.world();
+      sim::Rng dice(1);
+      const std::uint64_t before = step.rig.BytesSentByNodes();
+      step.ReadAll();
+      for (Columns::Reader& reader : step.readers) {
+        sim::Process& process = reader.client.process;
+        for (Duration at{}; starved && at < 20s;) {
+          world.After(at += dice.Between(1ms, 30ms), [&process] { process.Starve(); });
+          world.After(at += dice.Between(0ms, 500ms), [&process] { process.Resume(); });
+        }
+      }
+      step.ExpectRight();
+      return step.rig.BytesSentByNodes() - before;
+    };
+    EXPECT_LT(bytes_fetched(true), bytes_fetched(false) * 11 / 10);
+  }
+}
+
+TEST(CombinedGets, ReadersWithCoresToSpareDoNotWaitForEverForACarrierThatHasNone) {
+  Columns step(1, Columns::kInManyLanes);
+  step.ReadAll();
+  step.rig.world().RunFor(100ms);
+  const auto is_fed = [&](const Columns::Reader& reader) {
+    return &reader == &step.readers.back();
+  };
+  for (Columns::Reader& reader : step.readers) {
+    if (!is_fed(reader)) reader.client.process.Starve();
+  }
+  const Instant began = step.rig.world().Now();
+  EXPECT_LT(step.ExpectRight(is_fed) - began, 2s);
+}
+
 // The simulator stops a process only between tasks. One that was stopped at any instruction makes
 // some write long after it was due. So this writes anywhere: what lay there earlier, what lies
 // elsewhere, or noise.
