@@ -10,7 +10,7 @@ struct Sighting {
     kUnknown,
     kRunnable,  // It runs, or only waits for a core.
     kBlocked,   // Asleep, waiting in the kernel, traced or frozen. That may last a moment, or not.
-    kHalted,    // Stopped by a signal, or gone.
+    kHalted,    // Stopped by a signal, dying or gone.
   };
 
   State state = State::kUnknown;

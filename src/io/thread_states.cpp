@@ -10,6 +10,8 @@ namespace sluice::io {
 namespace {
 
 constexpr int kNumberBits = 32;
+// PF_EXITING and PF_SIGNALED. Such a thread may run for long, to free memory or to dump its core.
+constexpr unsigned kDyingFlags = 0x4 | 0x400;
 
 // A /proc that was mounted outside the namespace numbers its threads otherwise.
 bool ProcHasOwnNumbers() {
@@ -62,18 +64,19 @@ Sighting SightByRecord(const Descriptor& record) {
   // As in proc_pid_stat(5). The thread's name, in brackets, may hold any character.
   const std::size_t name_end = std::string_view(text.data()).rfind(')');
   char letter = 0;
+  unsigned flags = 0;
   long long user_ticks = 0;
   long long kernel_ticks = 0;
   if (name_end == std::string_view::npos) return {};
   // NOLINTNEXTLINE(*-string-to-number-conversion): the kernel wrote the numbers.
-  if (std::sscanf(&text[name_end], ") %c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %lld %lld",
-                  &letter, &user_ticks, &kernel_ticks) != 3) {
+  if (std::sscanf(&text[name_end], ") %c %*s %*s %*s %*s %*s %u %*s %*s %*s %*s %lld %lld", &letter,
+                  &flags, &user_ticks, &kernel_ticks) != 4) {
     return {};
   }
   const Duration cpu_time = (user_ticks + kernel_ticks) * (Duration(1s) / sysconf(_SC_CLK_TCK));
-  if (letter == 'R') return {Sighting::State::kRunnable, cpu_time};
-  const bool halted = letter == 'T' || letter == 'Z' || letter == 'X';
-  return {halted ? Sighting::State::kHalted : Sighting::State::kBlocked, cpu_time};
+  if (letter == 'T' || letter == 'Z' || (flags & kDyingFlags) != 0)
+    return {Sighting::State::kHalted, cpu_time};
+  return {letter == 'R' ? Sighting::State::kRunnable : Sighting::State::kBlocked, cpu_time};
 }
 
 }  // namespace sluice::io

@@ -263,8 +263,14 @@ bool Placer::CanJoin(NodeId node, std::span<const NodeId> stripe, NodeId leaving
          Reachable(node) && !Full(node);
 }
 
+bool Placer::SeemsLost(NodeId node) const {
+  const ClusterMap::Node& known = links_.map().nodes[node];
+  return known.state == NodeState::kDead || known.ailment == Ailment::kSilent ||
+         links_.InDarkRack(node);
+}
+
 bool Placer::IsBetterReplanned(NodeId node, const PutJob& job, const Striping& striping) const {
-  if (!links_.InDarkRack(node)) return false;
+  if (!SeemsLost(node)) return false;
   const Result<Striping> anew = Plan(striping.bytes, job);
   return anew && anew->width() < striping.width();
 }

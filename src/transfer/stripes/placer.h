@@ -51,8 +51,9 @@ class Placer {
   // soonest. A shunned node only if there is no other.
   [[nodiscard]] std::optional<NodeId> Pick(const Route& route, std::span<const NodeId> stripe,
                                            NodeId leaving = kNoNode) const;
-  // Whether the node that was picked is in a rack that seems lost, which a new try would do
-  // without.
+  // Whether the cluster finds it silent or dead, or its whole rack seems to be.
+  [[nodiscard]] bool SeemsLost(NodeId node) const;
+  // Whether the node seems lost, and a new try would do without it.
   [[nodiscard]] bool IsBetterReplanned(NodeId node, const PutJob& job,
                                        const Striping& striping) const;
 

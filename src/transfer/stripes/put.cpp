@@ -67,7 +67,7 @@ class PutTransfer final : public Job, public DivisiblePut {
 
     Payload MakePayload() override { return put.PayloadOf(*this); }
     void OnAnswer(const Answer& answer) override { put.OnAnswer(*this, answer); }
-    void OnShunned() override { put.Move(*this); }
+    void OnShunned() override { put.OnShunned(*this); }
     void OnMoved() override { put.NoteMoved(); }
 
     PutTransfer& put;
@@ -260,15 +260,27 @@ class PutTransfer final : public Job, public DivisiblePut {
     return std::span(try_->placement.nodes).subspan(fragment - fragment % width, width);
   }
 
+  [[nodiscard]] bool IsLongTry() const { return context_.loop.Now() - try_->began_at > kLongTry; }
+
+  // A node is a last resort only if a new try cannot do without it. But one that is silent by
+  // itself may be back before a long try of many stripes could be repeated.
+  [[nodiscard]] bool IsBetterBegunAgain(NodeId node) const {
+    const Striping& striping = try_->placement.striping;
+    if (!context_.placer.IsBetterReplanned(node, job_, striping)) return false;
+    return !IsLongTry() || striping.stripes() == 1 || context_.links.InDarkRack(node);
+  }
+
+  [[nodiscard]] bool IsDead(NodeId node) const {
+    return context_.links.map().nodes[node].state == NodeState::kDead;
+  }
+
   // On a slow link, some connections can starve while the others work. So if no other node can take
   // a fragment in a long try, one that has been silent is asked all the same.
   std::optional<NodeId> SuspectFor(Store& store, std::optional<NodeId> silent) {
-    if (context_.loop.Now() - try_->began_at <= kLongTry ||
-        std::exchange(store.asked_suspect, true)) {
-      return std::nullopt;
-    }
+    if (!IsLongTry() || std::exchange(store.asked_suspect, true)) return std::nullopt;
     const Links& links = context_.links;
-    if (silent && links.StandingOf(*silent) == Standing::kSuspect) return silent;
+    if (silent && links.StandingOf(*silent) == Standing::kSuspect && !IsDead(*silent))
+      return silent;
     for (const NodeId node : context_.placer.Suspects()) {
       if (context_.placer.Fits(node, StripeOf(store.index))) return node;
     }
@@ -279,8 +291,7 @@ class PutTransfer final : public Job, public DivisiblePut {
     try_->placement.nodes[store.index] = kNoNode;
     std::optional<NodeId> node = context_.placer.Pick(store.route, StripeOf(store.index));
     if (!node) node = SuspectFor(store, silent);
-    if (!node || ++store.nodes_tried > kMaxNodesPerFragment ||
-        context_.placer.IsBetterReplanned(*node, job_, try_->placement.striping)) {
+    if (!node || ++store.nodes_tried > kMaxNodesPerFragment || IsBetterBegunAgain(*node)) {
       return Restart();
     }
     SendTo(*node, store);
@@ -309,10 +320,25 @@ class PutTransfer final : public Job, public DivisiblePut {
     const NodeId from = try_->placement.nodes[store.index];
     if (job_.use_shunned && context_.links.StandingOf(from) < Standing::kSilent) return;
     const std::optional<NodeId> to = context_.placer.Pick(store.route, StripeOf(store.index), from);
-    if (!to || !context_.links.Prompt(*to)) return;
+    if (!to) return;
+    const bool is_surer = context_.placer.SeemsLost(from) && !context_.placer.SeemsLost(*to);
+    if (!is_surer && !context_.links.Prompt(*to)) return;
     if (context_.links.StandingOf(from) == Standing::kGood && !context_.repeats.Spend()) return;
     store.Withdraw();
     SendTo(*to, store);
+  }
+
+  void OnShunned(Store& store) {
+    const NodeId from = try_->placement.nodes[store.index];
+    if (IsDead(from)) {
+      NoteTrouble(from, Code::kUnavailable);
+      store.Withdraw();
+      return Place(store);
+    }
+    Move(store);
+    if (try_->placement.nodes[store.index] != from || !IsBetterBegunAgain(from)) return;
+    NoteTrouble(from, Code::kUnavailable);
+    Restart();
   }
 
   Payload PayloadOf(Store& store) {

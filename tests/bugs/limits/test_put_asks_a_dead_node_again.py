@@ -2,7 +2,7 @@ import re
 import signal
 from pathlib import Path
 
-from lab import Lab, Network, expect, open_bug, run, shell, wait_until
+from lab import Lab, Network, expect, run, shell, wait_until
 from lab.nodes import CONTROL_PORT, DATA_PORT
 
 NODES = 12
@@ -16,31 +16,27 @@ WRITER = """
     print("open", flush=True)
     input()
     layout = declaration(256 * KIB, participants=1)
-    put = writer.start_put(0, filled(256 * KIB), layout, timeout=None)
     def is_dialling():
         rows = [row.split() for row in open("/proc/self/net/tcp")]
         return any(row[2].endswith(":{port:04X}") and row[2][:8] in {lost} for row in rows)
+    step = 0
+    put = writer.start_put(step, filled(256 * KIB), layout, timeout=None)
     while not is_dialling():
         time.sleep(0.001)
+        if put.done():  # The rack was shunned just then.
+            time.sleep(1)
+            step += 1
+            put = writer.start_put(step, filled(256 * KIB), layout, timeout=None)
     if {held}:
         os.kill(os.getpid(), signal.SIGSTOP)
     put.wait()
 """
 
 
-@open_bug("put_asks_a_dead_node_again")
 def test_put_asks_a_dead_node_again(lab: Lab, trigger: bool) -> None:
     """A put goes around the nodes of a lost rack, once they have been declared dead.
 
-    A fragment waits for a node whose rack is lost, and its process gets no core until the rack has
-    been declared dead. It should then open no connection to that rack. It opens one to the same
-    dead node, after waiting 4 s for it, and then waits another 4 s. A starved process needs no
-    signal for this: its 150 ms of patience count only 20 ms for each time that it runs.
-
-    The cause is in transfer/stripes/put.cpp. With `--survive rack` no other node fits the stripe,
-    so `Move` leaves the fragment where it is, and `Links::PatienceWith` gives a dead node the 4 s
-    of a last resort. `SuspectFor` then picks that node again, since `StandingOf` says `kSuspect`
-    before `kDead`. The rule: a node is a last resort only if a new plan cannot do without it.
+    A fragment waits for such a node, and its process gets no core until the verdict.
     """
     network = Network()
     cluster = lab.nodes(NODES, init=["--survive", "rack"], network=network)

@@ -116,8 +116,36 @@ class SilentNode : public Shunning {
     return rig.took();
   }
 
+  // Its stripes need every node, so no other can take a fragment.
+  Duration TimeOfPut() {
+    const Placement narrower = rig.MustPut(contents);
+    const Duration took = rig.took();
+    EXPECT_FALSE(Uses(narrower, 1));
+    EXPECT_TRUE(Holds(rig.GetAll(narrower), contents));
+    return took;
+  }
+
   const Placement placement = rig.MustPut(contents);
 };
+
+TEST_F(SilentNode, IsLeftByAPutAtTheNews) {
+  At(100ms, 1, Ailment::kSilent);
+  EXPECT_LT(TimeOfPut(), 150ms);
+}
+
+TEST_F(SilentNode, IsLeftByAPutWhenItIsDeclaredDead) {
+  rig.world().After(100ms, [this] { rig.SetState(1, NodeState::kDead); });
+  EXPECT_LT(TimeOfPut(), 150ms);
+}
+
+TEST_F(SilentNode, IsNotAskedAgainByAPutThatHadNoCoreUntilItWasDead) {
+  rig.world().After(10ms, [this] { rig.client_loop().Starve(); });
+  rig.world().After(6s, [this] {
+    rig.SetState(1, NodeState::kDead);
+    rig.client_loop().Resume();
+  });
+  EXPECT_LT(TimeOfPut(), 6050ms);
+}
 
 TEST_F(SilentNode, IsNotAskedInPlaceOfASlowOne) {
   rig.SetAilment(1, Ailment::kSilent);
