@@ -117,7 +117,8 @@ Daemon::Ending EndingOf(const Node& node, const NodeConfig& config, LogIndex loa
   const bool emptied = config.id < state.nodes.size() && state.nodes[config.id].removed &&
                        state.nodes[config.id].stored_bytes == 0;
   Holdings holdings = Holdings::Of(state);
-  holdings.current = state.index > loaded;
+  // With no leader it advances too, through as much of its own log as it knew to be committed.
+  holdings.current = state.index > loaded && node.HasHeardLeader();
   for (const Generation stored : node.store().Generations())
     holdings.Add({.newest_stored = stored});
   const wire::NodeAddresses listed = config.cluster.Contacts();

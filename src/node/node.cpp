@@ -168,6 +168,7 @@ class StagingNode final : public Node {
   [[nodiscard]] const StepHistory& history() const override { return history_; }
   [[nodiscard]] std::uint64_t TimeUs() const override { return log_clock_.At(self_.loop.Now()); }
   [[nodiscard]] bool Leading() const override { return member_->Leading(); }
+  [[nodiscard]] bool HasHeardLeader() const override { return feed_.EverInTouch(); }
   [[nodiscard]] std::size_t Subscribers() const override { return feed_.subscribers(); }
   [[nodiscard]] ClusterStatus View() const override {
     ClusterStatus status = core::StatusOf(state());

@@ -134,6 +134,7 @@ class Node {
   // On the clock of that history.
   [[nodiscard]] virtual std::uint64_t TimeUs() const = 0;
   [[nodiscard]] virtual bool Leading() const = 0;
+  [[nodiscard]] virtual bool HasHeardLeader() const = 0;  // Since it started.
   // The nodes that take committed entries from this one.
   [[nodiscard]] virtual std::size_t Subscribers() const = 0;
   // This node's view of streams and steps. Nodes' `up` and `usage`, and is_protected, are unset.

@@ -34,6 +34,7 @@ class Feed {
   [[nodiscard]] bool InTouch() const { return Lately(heard_at_); }
   // and whether this replica had caught up with it then.
   [[nodiscard]] bool Current() const { return Lately(current_at_); }
+  [[nodiscard]] bool EverInTouch() const { return heard_at_.has_value(); }
   // Whether the leader has said that it does not hear this node.
   [[nodiscard]] bool Unheard() const {
     return std::ranges::binary_search(pulse_.unheard, self_.id());

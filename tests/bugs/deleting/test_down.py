@@ -202,6 +202,25 @@ def test_failed_restart_forgets_steps(lab: Lab, how: signal.Signals) -> None:
     expect(all(map(refuses, [cluster.node(node, "2") for node in range(3)])), "they started")
 
 
+def test_lone_restart_passes_for_a_good_stop(lab: Lab) -> None:
+    """A killed node's own log does not show that no step was put, however far it is replayed."""
+    log_in(lab, "old")
+    cluster = SharedFolder(lab)
+    nodes = cluster.start()
+    cluster.await_protected(3)
+    stop(nodes[2:], signal.SIGKILL)
+    copies = {path: path.read_bytes() for path in cluster.folder.glob("node-[01]/ledger/*")}
+    cluster.put(0, b"kept")
+    stop(nodes[:2], signal.SIGKILL)
+    for path, before_the_put in copies.items():
+        path.write_bytes(before_the_put)
+    alone = cluster.node(2)
+    cluster.status()
+    stop([alone])
+    log_in(lab, "new")
+    expect(refuses(cluster.node(2, "2")), "it started")
+
+
 def test_failed_up_deletes_puts(lab: Lab) -> None:
     """While `up` is suspended, its cluster takes a put and a node crashes."""
     cluster = LocalCluster(lab.folder / "cluster")
