@@ -112,6 +112,14 @@ void FoundingNotes::NoteEnd(const wire::FoundingEnd& end) const {
                                               {"discarded_steps", end.discarded_steps}});
 }
 
+void FoundingNotes::NoteDelisted() const {
+  const auto rewrite = [&](nlohmann::json note) -> Status {
+    note["delisted"] = true;
+    return wire::WriteJson(founded_file_, note);
+  };
+  if (!is_own_) std::ignore = wire::ReadJson(founded_file_, rewrite, wire::Trust::kOwn);
+}
+
 std::string FoundingNotes::RunOr(const std::string& unknown) const {
   const auto interpret = [&](const nlohmann::json& note) -> Result<std::string> {
     return note.value("run", unknown);

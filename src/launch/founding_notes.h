@@ -31,6 +31,8 @@ class FoundingNotes {
   void NoteStarts(std::uint64_t starts) const;
   [[nodiscard]] std::uint64_t StartsOr(std::uint64_t recorded) const;
   void NoteEnd(const wire::FoundingEnd& end) const;
+  // Its drain says so too, unless the note came too late for that.
+  void NoteDelisted() const;
 
  private:
   [[nodiscard]] std::string RunOr(const std::string& unknown) const;

@@ -751,6 +751,7 @@ class NodeProcess {
     const bool is_over =
         ending.why == Daemon::Exit::kOrphaned || (record_.removed && !ending.needed);
     if (is_over && IsAtHome()) folder_.RemoveLedger();
+    if (is_over && record_.removed && has_served_) Notes().NoteDelisted();
     if (is_over || (ending.why == Daemon::Exit::kStopped && options_.discard_on_exit)) {
       return Discard();
     }

@@ -2,21 +2,15 @@
 
 import json
 import os
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import sluice
-from lab import PATIENCE, Lab, await_exit, error_of, eventually, expect, wait_until
+from lab import PATIENCE, Lab, Nodes, await_exit, error_of, eventually, expect, wait_until
 
 
-def test_library_drain_blocks_founding(lab: Lab) -> None:
-    """The nodes that a cluster has left found it anew."""
-    cluster = lab.nodes(3)
-    cluster.start_all()
-    cluster.start(3)
-    cluster.awaits_notes = True  # A drain marks the node's note, which a slow disk may yet lack.
-    cluster.await_protected(4)
-    cluster.connect().drain_node(3)
+def expect_founding_without_node_3(cluster: Nodes) -> None:
     cluster.processes[3].wait(PATIENCE)
     cluster.wipe(0, 1, 2)
     for node in range(3):
@@ -25,6 +19,31 @@ def test_library_drain_blocks_founding(lab: Lab) -> None:
     expect(
         cluster.reaches(lambda status: status["quorum"], PATIENCE), "it waits for the drained node"
     )
+
+
+def test_library_drain_blocks_founding(lab: Lab) -> None:
+    """The nodes that a cluster has left found it anew."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.start(3)
+    cluster.await_protected(4)
+    cluster.connect().drain_node(3)
+    expect_founding_without_node_3(cluster)
+
+
+def test_drain_outruns_the_nodes_note(lab: Lab) -> None:
+    """They do so too if the drain did not find the node's note. Here it looks in another folder."""
+    cluster = lab.nodes(3)
+    cluster.start_all()
+    cluster.start(3)
+    cluster.await_protected(4)
+    wait_until((cluster.folder / "cluster.founded-3").exists, "the note")
+    (lab.folder / "copy").mkdir(0o700)
+    for name in "cluster.json", "cluster.key":
+        shutil.copy(cluster.folder / name, "copy")
+    sluice.connect("copy/cluster.json").drain_node(3)
+    shutil.copy("copy/cluster.json", cluster.file)
+    expect_founding_without_node_3(cluster)
 
 
 def test_hung_cluster_file_blocks_drain(lab: Lab) -> None:
