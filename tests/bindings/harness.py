@@ -4,6 +4,7 @@ import os
 import shlex
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -35,7 +36,7 @@ def pytest_configure() -> None:
 
 
 @pytest.fixture(autouse=True)
-def _environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+def _environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[None]:
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(BUILD / "bin"), prepend=":")
     monkeypatch.setenv("PYTHON", sys.executable)
@@ -46,6 +47,11 @@ def _environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
     monkeypatch.setenv("OMPI_MCA_mpi_yield_when_idle", "1")  # Spinning crawls on a busy machine.
     monkeypatch.setenv("OMPI_ALLOW_RUN_AS_ROOT", "1")
     monkeypatch.setenv("OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1")
+    # An mpiexec that ends removes the folder in $TMPDIR that another may be about to use.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as temporary:
+        Path(temporary).chmod(0o1777)
+        monkeypatch.setenv("TMPDIR", temporary)
+        yield
 
 
 @pytest.fixture

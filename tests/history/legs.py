@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -230,6 +231,8 @@ class Legs:
         environment = os.environ | (spans.environment if spans else {})
         environment["PYTHONPATH"] = ":".join(str(each.resolve()) for each in path)
         environment |= {"SLUICE_CLUSTER": str(self._settings.cluster), "OPENBLAS_NUM_THREADS": "1"}
+        # An mpiexec that ends removes the folder in $TMPDIR that another may be about to use.
+        environment["TMPDIR"] = tempfile.mkdtemp(prefix="tmp-", dir=self._folder)
         with (self._folder / "output.log").open("a") as output:
             return subprocess.Popen(
                 command,

@@ -21,7 +21,7 @@ def test_drawn_programs_read_as_with_bp5(lab: Lab, ranks: int) -> None:
     mpiexec = [PREFIX / "bin/mpiexec", "--oversubscribe", "--bind-to", "none", "-n", ranks]
     for engine in "BP5", "Plugin":
         words = [PLUGIN / "adios2_drawn", engine, 0, os.environ.get("SLUICE_SEEDS", "30")]
-        run(*mpiexec, *words, env=ENVIRONMENT | {"TMPDIR": str(lab.folder)}).must()
+        run(*mpiexec, *words, env=ENVIRONMENT).must()
     for rank in range(ranks):
         wanted, got = (Path(f"{each}.{rank}").read_text().split("\n") for each in ("BP5", "Plugin"))
         assert any("7777" in line for line in wanted)

@@ -32,7 +32,7 @@ def test_adios2_long_double_reads_as_complex(lab: Lab, trigger: bool) -> None:
         1,
         "./model",
         *(["long"] if trigger else []),
-        env=ENVIRONMENT | {"TMPDIR": str(lab.folder)},
+        env=ENVIRONMENT,
     ).must()
 
     read = client.observer("s").open(0)["t"][...]

@@ -37,8 +37,7 @@ def test_adios2_python_crash_ends_stream(lab: Lab, trigger: bool) -> None:
         pytest.skip("scripts/set-up.sh has installed no ADIOS2 for Python")
     lab.up()
     mpiexec = python.with_name("mpiexec")
-    env = ENVIRONMENT | {"TMPDIR": str(lab.folder)}
-    assert run(mpiexec, "-n", 1, python, "-I", "-c", MODEL, trigger, env=env).code == 1
+    assert run(mpiexec, "-n", 1, python, "-I", "-c", MODEL, trigger, env=ENVIRONMENT).code == 1
 
     said = adios("read s; all t", OpenTimeoutSecs=5)
     assert said[:2] == ["0", "1"]

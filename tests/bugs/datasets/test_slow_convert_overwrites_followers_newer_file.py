@@ -3,13 +3,14 @@
 A stop and a continue stand for the minutes that real files take.
 """
 
+import os
 import signal
 from pathlib import Path
 
 import numpy as np
 
 import sluice
-from lab import PATIENCE, SLUICE, Lab, expect, wait_until
+from lab import PATIENCE, SLUICE, Lab, expect, run, wait_until
 from lab.archives import await_release, start_archive
 from lab.dated_models import TIME
 from lab.netcdf_files import raw
@@ -18,6 +19,18 @@ CELLS = 250_000
 LAYOUT = sluice.Declaration([TIME, sluice.Array("a", "float32", (CELLS,), dims=("x",))])
 CONVERT = (SLUICE, "convert", "out", "--to", "out.nc", "--per", "day", "--threads", 1)
 FIRST, SECOND = Path("out_2000-01-01.nc"), Path("out_2000-01-02.nc")
+STOP_AT_FIRST_DRAFT = b"""
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open(const char* path, int flags, int mode) {
+  static int stops;
+  const int file = syscall(SYS_openat, -100 /* AT_FDCWD */, path, flags, mode);
+  if (strstr(path, ".draft-out_2000-01-01.nc") && stops++ == 0) raise(SIGSTOP);
+  return file;
+}
+"""
 
 
 def test_slow_convert_overwrites_followers_newer_file(lab: Lab, trigger: bool) -> None:
@@ -37,11 +50,10 @@ def test_slow_convert_overwrites_followers_newer_file(lab: Lab, trigger: bool) -
     wait_until(FIRST.exists, "the first day's file")
     FIRST.rename("sent.nc")
 
-    glance = lab.spawn(*CONVERT)
+    run("cc", "-shared", "-fPIC", "-xc", "-", "-o", "stop.so", stdin=STOP_AT_FIRST_DRAFT).must()
+    glance = lab.spawn("env", *["LD_PRELOAD=./stop.so"] * trigger, *CONVERT)
     if trigger:
-        while not any(Path().glob(f".draft-{FIRST}*")):
-            assert glance.poll() is None
-        glance.send_signal(signal.SIGSTOP)
+        assert os.WIFSTOPPED(os.waitpid(glance.pid, os.WUNTRACED)[1])
         assert not SECOND.exists()
     else:
         assert glance.wait(PATIENCE) == 0

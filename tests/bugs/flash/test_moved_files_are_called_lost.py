@@ -1,4 +1,4 @@
-"""While two nodes' spill files are moved away, gets say `data_lost`. Then the steps are back.
+"""While the nodes' spill files are moved away, gets say `data_lost`. Then the steps are back.
 
 A reader that believes the error releases the step, as the manual tells it to, and that is a loss.
 
@@ -18,7 +18,8 @@ def test_moved_files_are_called_lost(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, 3)
     step = pile_up(cluster, 30, 4 * MIB)[-1]
     observer = cluster.connect().observer("s", timeout=10)
-    files = [file for node in range(1 + trigger) for file in spill_files(lab, node)]
+    # Any two will not do, since a put leaves out a node that is shunned.
+    files = [file for node in range(3 if trigger else 1) for file in spill_files(lab, node)]
     for number, file in enumerate(files):
         file.rename(f"away-{number}")
     error = error_of(lambda: observer.open(step)["a"][:])

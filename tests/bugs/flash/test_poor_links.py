@@ -42,7 +42,7 @@ def test_a_leader_that_drops_large_packets_is_repaired_around(lab: Lab, way: str
     cluster = lab.nodes(5, network=network)
     cluster.start_all()
     cluster.put(0, noise(MIB, 0))
-    bad = next(node["id"] for node in cluster.status()["nodes"] if node["leader"])
+    bad = cluster.leader()["id"]
     pairs = [(bad, node) if way == "out" else (node, bad) for node in range(5) if node != bad]
     network.cut(pairs, "meta length > 1500 drop")
 

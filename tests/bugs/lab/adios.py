@@ -31,7 +31,7 @@ class Program:
     def __init__(self, calls: str, ranks: int, engine: str, parameters: dict[str, object]) -> None:
         if not (PLUGIN / "adios2_calls").exists():
             pytest.skip("the ADIOS2 plugin is not built")
-        # mpiexec names its temporary files by its pid, which other tests' namespaces have too.
+        # An mpiexec that ends removes the folder in $TMPDIR that another may be about to use.
         folder = tempfile.mkdtemp(dir=Path.cwd())
         given = {k: v for k, v in (AS_IN_MANUAL | parameters).items() if v is not None}
         lines = "".join(f'<parameter key="{k}" value="{v}"/>' for k, v in given.items())

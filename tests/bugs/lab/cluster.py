@@ -68,6 +68,11 @@ class Cluster:
 
         return first if is_settled(first) else self.await_status(is_settled)
 
+    def leader(self) -> Status:
+        """That node's part of the status, once there is one."""
+        status = self.await_status(lambda now: sum(node["leader"] for node in now["nodes"]) == 1)
+        return next(node for node in status["nodes"] if node["leader"])
+
     def await_protected(self, nodes: int | None = None) -> Status:
         """With `nodes`, also until that many are up."""
 

@@ -155,7 +155,7 @@ def on(ranks: int, *words: object) -> str:
 
 
 def _environment() -> dict[str, str]:
-    # mpiexec names its temporary files by its pid, which other tests' namespaces have too.
+    # An mpiexec that ends removes the folder in $TMPDIR that another may be about to use.
     return OPEN_MPI | {"TMPDIR": tempfile.mkdtemp(dir=Path.cwd())}
 
 

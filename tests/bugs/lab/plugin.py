@@ -72,12 +72,16 @@ def _show_logs(folder: Path) -> None:
 
 @pytest.fixture
 def lab(monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
-    """Gives the test its own loopback, mounts, host name, /dev/shm and working folder."""
+    """Gives the test its own loopback, mounts, host name, /dev/shm, $TMPDIR and working folder."""
     assert ctypes.CDLL(None).unshare(NEW_MOUNTS_NAMES_AND_NETWORK) == 0
     mounted_before = len(_mount_points())
     shell("mount -t tmpfs -o size=8g,mode=1777 lab /dev/shm; ip link set lo up")
     # Flash needs a real disk, which /tmp may not be.
     folder = Path(tempfile.mkdtemp(prefix="sluice-lab-", dir="/var/tmp"))
+    # Open MPI names its temporary files by its pid, which other tests' namespaces have too.
+    temporary = Path(tempfile.mkdtemp(prefix="sluice-tmp-", dir="/var/tmp"))
+    temporary.chmod(0o1777)
+    monkeypatch.setenv("TMPDIR", str(temporary))
     monkeypatch.chdir(folder)
     monkeypatch.setenv("PATH", str(BUILD / "bin"), prepend=":")
     monkeypatch.setenv("SLUICE_CLUSTER", str(folder / "cluster" / "cluster.json"))
@@ -86,4 +90,5 @@ def lab(monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
     for point in reversed(_mount_points()[mounted_before:]):
         run("umount", "--lazy", "--no-canonicalize", point, quiet=True)
     _show_logs(folder)
-    shutil.rmtree(folder, ignore_errors=True)
+    for each in folder, temporary:
+        shutil.rmtree(each, ignore_errors=True)

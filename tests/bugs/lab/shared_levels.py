@@ -11,6 +11,6 @@ def launch(*words: object) -> list[list[int]]:
     mpi = "mpiexec --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
     layer = [SLUICE, "run", "--netcdf", "his.nc", "--consumers", "maps", "--"]
     ranks = [*mpi.split(), "-x", "LD_PRELOAD", "-n", 2, "./model", *words]
-    # Ranks that yield are slow on a busy machine.
-    report = run(*layer, *ranks, env={"TMPDIR": str(Path.cwd())}, timeout=570).must()
+    # In the test's session, each yield of a rank would give a whole turn to any busy program.
+    report = run("setsid", "--wait", *layer, *ranks, timeout=570).must()
     return [[*map(int, line.split())] for line in report.text.splitlines()]

@@ -1,12 +1,14 @@
 // Preloaded, this makes every thread late now and then, as an overloaded machine does. About once
 // in $STALL_EVERY_MS, one that has waited sleeps on for up to $STALL_MS. Each sync also takes up
-// to $STALL_SYNC_MS, as on a busy disk, in one process in $STALL_SYNC_ONE_IN. See ../README.md.
+// to $STALL_SYNC_MS, as on a busy disk, in one process in $STALL_SYNC_ONE_IN. With $STALL_NO_NODES,
+// nodes have only the slow syncs. See ../README.md.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <linux/magic.h>
 #include <poll.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/epoll.h>
 #include <sys/vfs.h>
 #include <time.h>
@@ -17,7 +19,13 @@ static long up_to(const char* variable) {
   return most ? arc4random_uniform(atoi(most)) : 0;
 }
 
+static int is_spared;
+__attribute__((constructor)) static void spare_nodes(int count, char** words) {
+  is_spared = getenv("STALL_NO_NODES") && count > 1 && strcmp(words[1], "node") == 0;
+}
+
 static int late(int result) {
+  if (is_spared) return result;
   static _Thread_local long due_ms;
   const int error = errno;
   struct timespec now;

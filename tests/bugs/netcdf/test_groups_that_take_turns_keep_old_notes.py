@@ -47,6 +47,6 @@ def test_groups_that_take_turns_at_dated_files(lab: Lab, trigger: bool) -> None:
     model = build(TURNS.replace("TURN", DATED), trigger, frame=frame)
     Path("rules").write_text("[his_*.nc]\nstream = history\n")
     words = ["--netcdf-rules", "rules", "--consumers", "test", "--", *on(4, model).split()]
-    launched = run(SLUICE, "run", *words, env=OPEN_MPI | {"TMPDIR": str(lab.folder)})
+    launched = run(SLUICE, "run", *words, env=OPEN_MPI)
     expect(launched.code == 0, launched)
     expect(cluster.steps("history") == [0, 1, 2, 3], cluster.steps("history"))

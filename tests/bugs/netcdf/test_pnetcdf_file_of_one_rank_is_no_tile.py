@@ -41,7 +41,7 @@ def test_pnetcdf_file_of_one_rank_is_no_tile(lab: Lab, trigger: bool) -> None:
     Path("alone.py").write_text(ALONE)
     model = on(2, build(BODY, trigger)) if trigger else on(2, sys.executable, "alone.py")
     words = ["--netcdf-rules", "rules", "--consumers", "test", "--", *model.split()]
-    launched = run(SLUICE, "run", *words, env=OPEN_MPI | {"TMPDIR": str(lab.folder)})
+    launched = run(SLUICE, "run", *words, env=OPEN_MPI)
     expect(launched.code == 0, launched)
     with cluster.connect() as client:
         values = np.asarray(client.observer("grid").open(0)["u"][...]).tolist()

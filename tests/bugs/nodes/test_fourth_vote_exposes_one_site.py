@@ -27,7 +27,7 @@ FIRST_SITE = (0, 3)
 DATA = noise(1 << 20)
 
 
-@open_bug("fourth_vote_exposes_one_site")
+@open_bug("fourth_vote_exposes_one_site", by_chance=True)
 @pytest.mark.parametrize("unit", ["host", "rack"])
 def test_fourth_vote_exposes_one_site(
     lab: Lab, trigger: bool, unit: str, monkeypatch: pytest.MonkeyPatch

@@ -49,7 +49,7 @@ def test_given_up_voter_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
     for _ in range(ROUNDS if trigger else 2):
         if not cluster.reaches(lambda now: now["protected"], 10 if trigger else 60):
             break  # The old voters' reports can keep it from ever saying so.
-        (leader,) = (node for node in cluster.status()["nodes"] if node["leader"])
+        leader = cluster.leader()
         if leader["host"] != f"h{leader['id']}":
             break
         time.sleep(6)  # The nodes close the links that are idle.

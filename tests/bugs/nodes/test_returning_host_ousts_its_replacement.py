@@ -48,7 +48,7 @@ def test_returning_host_ousts_its_replacement(lab: Lab, trigger: bool) -> None:
 
     for _ in range(ROUNDS if trigger else 1):
         time.sleep(8)  # The nodes close the links that are idle.
-        (leader,) = (node["id"] for node in cluster.status()["nodes"] if node["leader"])
+        leader = cluster.leader()["id"]
         if leader in OLD:
             break
         cluster.kill(leader)

@@ -2,8 +2,19 @@
 
 import pytest
 
-from lab import PATIENCE, Lab, Status, expect, open_bug
+from lab import PATIENCE, Lab, Nodes, Status, expect, open_bug
 from lab.flash import content, device, put_backlog, start_with_devices
+
+
+def put_on_all_nodes(cluster: Nodes) -> str:
+    """Returns the stream. A put that leaves out a shunned node takes twice its bytes."""
+    for stream in (f"in_memory_{number}" for number in range(1000)):
+        cluster.put(0, content(0), stream=stream)
+        (step,) = (each for each in cluster.status()["buffers"] if each["stream"] == stream)
+        if step["memory_bytes"] < 2 * len(content(0)):
+            return stream
+        cluster.release(0, stream).must()
+    pytest.fail("a node is always left out")
 
 
 @open_bug("repeat_waits_for_repair_of_other_step")
@@ -11,7 +22,7 @@ def test_repeat_waits_for_repair_of_other_step(lab: Lab, trigger: bool) -> None:
     """Two of three nodes restart with their memory, while their flash folders are away."""
     cluster = start_with_devices(lab, 3)
     put_backlog(cluster)
-    cluster.put(0, content(0), stream="in_memory")
+    stream = put_on_all_nodes(cluster)
 
     cluster.kill(1, 2)
     for node in 1, 2:
@@ -26,10 +37,10 @@ def test_repeat_waits_for_repair_of_other_step(lab: Lab, trigger: bool) -> None:
     cluster.await_status(are_back)
     if not trigger:
         cluster.await_protected(3)
-    if not cluster.gives(0, content(0), "in_memory", wait=PATIENCE):
-        (step,) = (each for each in cluster.status()["buffers"] if each["stream"] == "in_memory")
+    if not cluster.gives(0, content(0), stream, wait=PATIENCE):
+        (step,) = (each for each in cluster.status()["buffers"] if each["stream"] == stream)
         assert step["memory_bytes"] < step["flash_bytes"], step
         pytest.skip("the step had left memory for flash")
 
-    repeat = cluster.try_put(0, content(0), stream="in_memory", wait=5 if trigger else PATIENCE)
+    repeat = cluster.try_put(0, content(0), stream=stream, wait=5 if trigger else PATIENCE)
     expect(repeat.code == 0, repeat)

@@ -43,8 +43,7 @@ def test_relaunched_stage_strands_sealed_step(lab: Lab, told: bool) -> None:
     layout = sluice.Declaration([sluice.Array("a", "float64", 2)], consumers={"stage": 2})
 
     def launch(naming: list[str], *words: str) -> Outcome:
-        env = ENVIRONMENT | {"TMPDIR": str(lab.folder)}
-        return run(SLUICE, "run", *naming, "--", *stage, *words, env=env)
+        return run(SLUICE, "run", *naming, "--", *stage, *words, env=ENVIRONMENT)
 
     naming = [] if told else ["--name", "one"]
     with client.writer("in") as model:
