@@ -19,6 +19,14 @@
 
 namespace sluice::wire {
 
+// What a client has left for a neighbour to say. The fields are as a Ping's.
+struct Word {
+  SessionId session{};
+  std::vector<std::pair<Token, Step>> putting{};
+  std::vector<HoldUp> held_up{};
+  std::optional<std::vector<Token>> pins{};
+};
+
 // Renews the session's lease.
 struct Ping {
   using Growable = void;
@@ -30,8 +38,8 @@ struct Ping {
   std::vector<HoldUp> held_up{};
   bool bare = false;  // It only renews the lease, and says nothing of the writers.
   std::optional<std::vector<Token>> pins{};  // All that the client has, or is asking for.
-  // Idle clients of its host, each of which would have sent a ping with nothing else in it.
-  std::vector<SessionId> neighbours{};
+  // From its host's clients, and from itself a moment ago: see client/gateway/host_voice.h.
+  std::vector<Word> words{};
 };
 struct Pong {
   using Growable = void;

@@ -31,9 +31,7 @@ constexpr Duration kPatienceWithoutWitness = 1s;
 constexpr Duration kLeastStay = 250ms;
 
 // So that a short job or command shares no memory.
-constexpr Duration kIdleBeforeJoining = 1s;
-// An idle tick, and a little for the answer.
-constexpr Duration kLongestUnspokenFor = kLongestTick + kShortestTick;
+constexpr Duration kAgeOfJoining = 1s;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
@@ -46,14 +44,14 @@ bool HasGone(const ClusterMap::Node& node) {
   return node.state == NodeState::kDead || node.state == NodeState::kRemoved;
 }
 
-bool SaysNothing(const wire::Ping& ping) {
-  return ping.putting.empty() && ping.held_up.empty() && !ping.pins;
+wire::Word WordOf(wire::Ping ping) {
+  return {ping.session, std::move(ping.putting), std::move(ping.held_up), std::move(ping.pins)};
 }
 
 }  // namespace
 
-GatewayLink::GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks)
-    : loop_(loop), source_(std::move(source)), hooks_(std::move(hooks)), patience_(kFirstPatience) {
+GatewayLink::GatewayLink(io::Loop& loop, SessionId session, ClusterSource source, Hooks hooks)
+    : loop_(loop), source_(std::move(source)), hooks_(std::move(hooks)), session_(session), patience_(kFirstPatience) {
   Arm(kLongestTick);
 }
 
@@ -76,7 +74,6 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
   }
   asked_[serial_] = {std::move(on_reply), std::move(on_held), needs_leader};
   active_at_ = loop_.Now();
-  if (voice_) voice_->TakeWordBack();
   if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
   return {*this, serial_};
 }
@@ -129,6 +126,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     CopyWayToVoters();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
     Adopt(std::move(*shunning));
+    if (voice_) voice_->NoteView(View());
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
     asked.mapped().on_reply(std::move(reply->what));
@@ -163,8 +161,12 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   if (pong.healthy || !pong.awaiting.empty()) awaited_ = pong.awaiting;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
   voter_calls_.NoteGatewaysAnswer(pong);
-  said_nothing_ &= pong.healthy;
-  if (voice_) pong.healthy ? voice_->NoteAnswered(View()) : voice_->NoteUnanswered();
+  if (voice_ && pong.healthy) {
+    voice_->NoteView(View());
+    voice_->NoteAnswered(connection_->channel().LastArrival());
+  } else if (voice_) {
+    voice_->NoteUnanswered();
+  }
   pong.healthy ? NoteHeard() : CallVotersIfDue({});
   const auto needs_leader = [](const auto& entry) { return entry.second.needs_leader; };
   if (!pong.healthy && loop_.Now() - dialled_at_ > kLeastStay &&
@@ -178,6 +180,11 @@ void GatewayLink::CopyWayToVoters() {
   way_to_voters_ = std::make_shared<const WayToVoters>(voter_calls_.WayIn(map_, credentials()));
 }
 
+void GatewayLink::OnVotersAnswer() {
+  if (voice_) voice_->NoteVotersAnswered();
+  NoteHeard();
+}
+
 void GatewayLink::NoteHeard() {
   CopyWayToVoters();
   hooks_.on_heard(loop_.Now() - std::exchange(heard_at_, loop_.Now()));
@@ -185,7 +192,11 @@ void GatewayLink::NoteHeard() {
 
 void GatewayLink::CallVotersIfDue(Duration awake) {
   if (!voter_calls_.Due(awake)) return;
-  voter_calls_.Renew(hooks_.ping(), voter_calls_.WayIn(map_, credentials()));
+  std::optional<std::vector<wire::Word>> words;
+  if (in_crowd_ && !(words = voice_->TakeWordsForVoters())) return;
+  wire::Ping ping = hooks_.ping();
+  if (words) ping.words = *std::move(words);
+  voter_calls_.Renew(ping, voter_calls_.WayIn(map_, credentials()));
 }
 
 void GatewayLink::Heed(wire::Shunning shunning) {
@@ -238,7 +249,7 @@ Status GatewayLink::Dial() {
   dialled_at_ = loop_.Now();
   silence_.ForgetChannel();
   if (voice_) voice_->NoteUnanswered();
-  SendPing(hooks_.ping());
+  SendPing();
   return {};
 }
 
@@ -305,9 +316,10 @@ Status GatewayLink::Send(std::uint64_t id, Timeout patience, wire::Request::What
   return {};
 }
 
-void GatewayLink::SendPing(wire::Ping ping) {
-  said_nothing_ = SaysNothing(ping);
-  if (voice_ && !said_nothing_) voice_->TakeWordBack();
+void GatewayLink::SendPing(std::vector<wire::Word> words) {
+  if (voice_) voice_->AddOwnWord(words);
+  wire::Ping ping = hooks_.ping();
+  ping.words = std::move(words);
   ping.attached = ever_answered_;
   ping.seen = seen_;
   (void)Send(kUnasked, {}, std::move(ping));
@@ -324,27 +336,40 @@ std::uint64_t GatewayLink::View() const {
   return view;
 }
 
-bool GatewayLink::RenewWithHost() {
+void GatewayLink::JoinInWithHost(Duration period, Duration late) {
   const Instant now = loop_.Now();
-  if (!said_nothing_ || !asked_.empty() || active_at_ >= pinged_at_) return false;
-  if (!voice_ && now - active_at_ < kIdleBeforeJoining) return false;
-  wire::Ping ping = hooks_.ping();
-  if (SaysNothing(ping)) {
-    if (!voice_) voice_.emplace(loop_, credentials(), ping.session);
-    voice_->LeaveWord();
-    const Instant spoken_for_at = voice_->SpokenForAt(View());
-    const bool is_spoken_for = spoken_for_at > now - kLongestUnspokenFor;
-    if (is_spoken_for) {
-      voter_calls_.NoteSpokenFor(now - spoken_for_at);
-      NoteHeard();
-    }
-    ping.neighbours = voice_->TakeWords();
-    const bool is_due =
-        now - pinged_at_ >= kLeasePeriod && (!is_spoken_for || voice_->OwesOwnPing(pinged_at_));
-    if (ping.neighbours.empty() && !is_due) return true;
+  if (!voice_ && ever_answered_ && now - began_at_ >= kAgeOfJoining)
+    voice_.emplace(loop_, credentials(), session_);
+  spoken_for_ = false;
+  in_crowd_ = voice_ && voice_->Attend();
+  if (!in_crowd_) return;
+  if (voice_->WantsWord()) voice_->Leave(WordOf(hooks_.ping()));
+  // While this process did not run, it left no word, and the voice is not to blame for that.
+  const Instant planned = now - std::min(late, kLongestLeaseGap);
+  const Instant at = voice_->SpokenForAt();
+  spoken_for_ = at > planned - kLeasePeriod;
+  if (!spoken_for_ || std::exchange(spoken_for_at_, at) == at) return;
+  // The period that has just ended is yet to be counted.
+  voter_calls_.NoteSpokenFor(std::max(planned - at, Duration()) - period - slack_);
+  NoteHeard();
+}
+
+void GatewayLink::PingIfDue() {
+  const Instant now = loop_.Now();
+  const bool waits = !asked_.empty() && now - active_at_ >= kShortestTick / 2;
+  const bool may_be_due = now - pinged_at_ >= kLeasePeriod;
+  if (!in_crowd_) {
+    if (waits || may_be_due) SendPing();
+    return;
   }
-  SendPing(std::move(ping));
-  return true;
+  std::vector<wire::Word> words = voice_->TakeWords();
+  const bool has_cause = voice_->HasCauseToPing(pinged_at_, View());
+  if (!words.empty() ||
+      (may_be_due && (!spoken_for_ || has_cause || voice_->OwesOwnPing(pinged_at_))) ||
+      (waits && (has_cause || voice_->MayWatch(now - active_at_,
+                                               now - std::max(active_at_, pinged_at_))))) {
+    SendPing(std::move(words));
+  }
 }
 
 void GatewayLink::Withdraw(std::uint64_t id) {
@@ -359,6 +384,7 @@ void GatewayLink::Arm(Duration period) {
 
 void GatewayLink::Tick(Duration period) {
   const Duration late = loop_.Now() - tick_at_;
+  JoinInWithHost(period, late);
   // Unless another node is prompt, calls to the voters would stand in that queue too.
   const bool unsent = connection_ && awaiting_pong_ &&
                       (!witnessed_at_ || witness_took_ >= io::kLeastJam) &&
@@ -383,10 +409,7 @@ void GatewayLink::Watch(Duration period) {
       patience_ = std::max(patience_ / 2, kLeastPatience);
       patience_changed_at_ = now;
     }
-    const bool waiting = !asked_.empty() && now - active_at_ >= kShortestTick / 2;
-    if (RenewWithHost()) return;
-    if (waiting || now - pinged_at_ >= kLeasePeriod) SendPing(hooks_.ping());
-    return;
+    return PingIfDue();
   }
   if (scouts_.Answered().value_or(address_) != address_) return MoveOn("does not answer");
   // Other calls need most voters, so that trying nodes in turn soon finds one.

@@ -1,6 +1,6 @@
 // A client's connection to its gateway, which may be any node. It renews the client's lease, and
 // moves to another node when this one is silent, shunned or cut off from the leader. Meanwhile
-// the voters renew the lease. While it is idle on a crowded host, a neighbour does.
+// the voters renew the lease. On a crowded host, one client renews the leases of all.
 #pragma once
 
 #include <functional>
@@ -57,7 +57,7 @@ class GatewayLink final : private io::Receiver {
     std::uint64_t id_;
   };
 
-  GatewayLink(io::Loop& loop, ClusterSource source, Hooks hooks);
+  GatewayLink(io::Loop& loop, SessionId session, ClusterSource source, Hooks hooks);
 
   // One try: if the connection fails the reply is an Error, perhaps before this returns.
   [[nodiscard]] Ticket Ask(Timeout patience, wire::Request::What what, OnReply on_reply,
@@ -104,6 +104,7 @@ class GatewayLink final : private io::Receiver {
   io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
   void OnClosed(const Error& why) override;
   void OnPong(const wire::Pong& pong);
+  void OnVotersAnswer();
   void NoteHeard();
   void CopyWayToVoters();
   void CallVotersIfDue(Duration awake);
@@ -113,9 +114,10 @@ class GatewayLink final : private io::Receiver {
   Address Choose();
   void Identify();
   Status Send(std::uint64_t id, Timeout patience, wire::Request::What what);
-  void SendPing(wire::Ping ping);
-  // At a tick with no answer owed. False if it has to ping as it would alone.
-  bool RenewWithHost();
+  void SendPing(std::vector<wire::Word> words = {});
+  // At each tick, which was planned for `period` after the last, and came `late`.
+  void JoinInWithHost(Duration period, Duration late);
+  void PingIfDue();
   // What it knows of the nodes' health and roles, in short.
   [[nodiscard]] std::uint64_t View() const;
   void Withdraw(std::uint64_t id);
@@ -142,7 +144,7 @@ class GatewayLink final : private io::Receiver {
   std::size_t turn_ = 0;            // Of the cards. A pong does not prove one, since it is small.
   std::optional<Error> wrong_key_;  // As a node has said, if none has ever answered.
   Scouts scouts_;
-  VoterCalls voter_calls_{loop_, [this] { NoteHeard(); }};
+  VoterCalls voter_calls_{loop_, [this] { OnVotersAnswer(); }};
   std::shared_ptr<const WayToVoters> way_to_voters_;
 
   std::unique_ptr<GatewayConnection> connection_;
@@ -154,8 +156,12 @@ class GatewayLink final : private io::Receiver {
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, Asked> asked_;
 
-  std::optional<HostVoice> voice_;  // Since it was first idle.
-  bool said_nothing_ = false;       // In its last ping, which a node with a leader has answered.
+  SessionId session_;
+  Instant began_at_ = loop_.Now();
+  std::optional<HostVoice> voice_;
+  bool in_crowd_ = false;  // Both as of the last tick.
+  bool spoken_for_ = false;
+  Instant spoken_for_at_ = Instant::min();
 
   Instant active_at_;  // The last request or reply.
   Instant pinged_at_;

@@ -1,7 +1,10 @@
 #include "client/gateway/host_voice.h"
 
+#include <algorithm>
 #include <atomic>
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "base/periods.h"
 #include "transfer/flow/board.h"
 
@@ -9,33 +12,86 @@ namespace sluice::client {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in HostVoice::Memory.
-constexpr int kVoiceVersion = 2;
-constexpr std::size_t kVoiceSlots = 4096;
-constexpr std::size_t kSlotsTried = 32;
+constexpr int kVoiceVersion = 3;
+constexpr std::size_t kVoiceSlots = 2048;
+constexpr std::size_t kMostWordBytes = 192;
 constexpr Duration kSlotLapse = 2s;
 // Two pings fall within each idle tick, so one may be lost.
 constexpr Duration kSpeakingPeriod = kLongestLeaseGap / 4;
+constexpr Duration kWordPeriod = kLeasePeriod / 2;
 // An older word does not show that its client still runs.
 constexpr Duration kWordLife = kLongestLeaseGap * 3 / 5;
-// Fewer send less by themselves.
+// A longer ping would wait for the gateway's memory.
+constexpr std::size_t kMostSpokenBytes = 6 * kKiB;
 constexpr std::size_t kLeastCrowd = 8;
 // Sooner than TCP would probe.
 constexpr Duration kOwnPingPeriod = 8s;
+constexpr Duration kVoterCallPeriod = kLongestLeaseGap / 2;
+
+// The budget of pings that watch a gateway: one in this time, and so many at once.
+constexpr Duration kWatchPeriod = 50ms;
+constexpr int kWatchBurst = 16;
+// Those who have waited longer leave half of the burst to the others,
+constexpr Duration kLongWait = 500ms;
+// but nobody goes without for longer than this.
+constexpr Duration kLongestUnwatched = 1s;
+
+// True for one of the callers in each period.
+bool TakeTurn(std::atomic<Instant>& last, Duration period, Instant now) {
+  Instant then = last;
+  return !io::Within(period, then, now) && last.compare_exchange_strong(then, now);
+}
 
 }  // namespace
 
 struct HostVoice::Slot {
+  using Text = std::array<std::uint64_t, kMostWordBytes / sizeof(std::uint64_t)>;
+
+  static std::uint64_t SumOf(const Text& text) {
+    return ChecksumOf(std::as_bytes(std::span(text))) | std::uint64_t{1} << 63;
+  }
+
+  void Write(ByteView word) {
+    Text copy{};
+    std::ranges::copy(word, std::as_writable_bytes(std::span(copy)).begin());
+    for (std::size_t i = 0; i < copy.size(); ++i) text[i].store(copy[i], std::memory_order_relaxed);
+    length = word.size();
+    untaken = sum = SumOf(copy);
+  }
+
+  // Empty if it is being written. `again` also gives one that has been taken.
+  std::optional<wire::Word> Take(bool again) {
+    std::uint64_t expected = again ? sum : untaken;
+    if (expected == 0) return std::nullopt;
+    Text copy;
+    for (std::size_t i = 0; i < copy.size(); ++i) copy[i] = text[i].load(std::memory_order_relaxed);
+    Result<wire::Word> word = Decode<wire::Word>(
+        std::as_bytes(std::span(copy)).first(std::min<std::uint64_t>(length, kMostWordBytes)));
+    if (SumOf(copy) != expected || !word || word->session != session) return std::nullopt;
+    if (!untaken.compare_exchange_strong(expected, 0) && !again) return std::nullopt;
+    return *std::move(word);
+  }
+
   std::atomic<SessionId> session;
   std::atomic<Instant> ran_at;
-  std::atomic<std::uint64_t> has_word;
+  std::atomic<Instant> left_at;
   std::atomic<Instant> spoken_for_at;
+  std::atomic<Instant> called_for_at;
+  std::atomic<std::uint64_t> sum;      // Of the text.
+  std::atomic<std::uint64_t> untaken;  // That, or 0.
+  std::atomic<std::uint64_t> length;
+  std::array<std::atomic<std::uint64_t>, std::tuple_size_v<Text>> text;
 };
 
 struct HostVoice::Memory {
   std::atomic<Instant> spoke_at;
   std::atomic<Instant> met_silence_at;
-  std::atomic<std::uint64_t> view;  // Of the last speaker to have been answered.
-  std::array<Slot, kVoiceSlots> slots;
+  std::atomic<Instant> counted_at;
+  std::atomic<Instant> watched_until;  // The budget is spent up to then.
+  std::atomic<std::uint64_t> crowd;
+  std::atomic<std::uint64_t> view;  // The last that came from a gateway.
+  std::atomic<std::uint64_t> used;  // No later slot is.
+  alignas(64) std::array<Slot, kVoiceSlots> slots;
 };
 
 HostVoice::HostVoice(io::Loop& loop, const wire::Credentials& credentials, SessionId own)
@@ -48,79 +104,142 @@ HostVoice::HostVoice(io::Loop& loop, const wire::Credentials& credentials, Sessi
 
 bool HostVoice::HasSlot() const { return slot_ != nullptr && slot_->session == own_; }
 
-void HostVoice::LeaveWord() {
+std::span<HostVoice::Slot> HostVoice::UsedSlots() const {
+  return std::span(memory_.slots).first(std::min<std::uint64_t>(memory_.used, kVoiceSlots));
+}
+
+// The first that is free, so that a speaker touches few pages.
+void HostVoice::ClaimSlot() {
   const Instant now = loop_.Now();
-  for (std::size_t tried = 0; tried < kSlotsTried && !HasSlot(); ++tried) {
-    Slot& slot = memory_.slots[(static_cast<std::uint64_t>(own_) + tried) % kVoiceSlots];
+  for (Slot& slot : memory_.slots) {
     Instant ran_at = slot.ran_at;
     if (slot.session != SessionId{} && io::Within(kSlotLapse, ran_at, now)) continue;
     if (!slot.ran_at.compare_exchange_strong(ran_at, now)) continue;
-    slot.spoken_for_at = Instant::min();
+    slot.untaken = slot.sum = 0;
+    slot.spoken_for_at = slot.called_for_at = Instant::min();
     slot.session = own_;
     slot_ = &slot;
+    return;
   }
-  if (!HasSlot()) return;
+}
+
+bool HostVoice::Attend() {
+  if (!HasSlot()) ClaimSlot();
+  if (!HasSlot()) return false;
+  const Instant now = loop_.Now();
   slot_->ran_at = now;
-  slot_->has_word = 1;
+  const std::uint64_t needed = slot_ - memory_.slots.data() + 1;
+  if (memory_.used < needed) memory_.used = needed;
+  if (TakeTurn(memory_.counted_at, kWordPeriod, now)) {
+    memory_.crowd = std::ranges::count_if(UsedSlots(), [&](const Slot& slot) {
+      return slot.session != SessionId{} && io::Within(kSlotLapse / 2, slot.ran_at, now);
+    });
+  }
+  return memory_.crowd >= kLeastCrowd;
 }
 
-void HostVoice::TakeWordBack() {
-  if (HasSlot()) slot_->has_word = 0;
+bool HostVoice::WantsWord() const {
+  return HasSlot() && slot_->untaken == 0 && !unshared_ && left_at_ <= loop_.Now() - kWordPeriod;
 }
 
-Instant HostVoice::SpokenForAt(std::uint64_t view) const {
-  if (!HasSlot() || memory_.view != view) return Instant::min();
-  const Instant at = slot_->spoken_for_at;
+void HostVoice::Leave(wire::Word word) {
+  left_at_ = loop_.Now();
+  const Bytes text = Encode(word);
+  if (text.size() > kMostWordBytes || !HasSlot()) {
+    unshared_ = std::move(word);
+    return;
+  }
+  slot_->Write(text);
+  slot_->left_at = left_at_;
+}
+
+Instant HostVoice::SpokenForAt() const {
+  const Instant at = HasSlot() ? slot_->spoken_for_at.load() : Instant::min();
   return at <= loop_.Now() ? at : Instant::min();
+}
+
+void HostVoice::NoteView(std::uint64_t view) { memory_.view = view; }
+
+void HostVoice::NoteSilentGateway() { memory_.met_silence_at = loop_.Now(); }
+
+bool HostVoice::HasCauseToPing(Instant pinged_at, std::uint64_t view) const {
+  const Instant met_silence_at = memory_.met_silence_at;
+  return memory_.view != view || (pinged_at < met_silence_at && met_silence_at <= loop_.Now());
 }
 
 // Each has its own moment in the period, so that the host tries some gateway all the time.
 bool HostVoice::OwesOwnPing(Instant pinged_at) const {
-  const Instant now = loop_.Now();
-  const Instant met_silence_at = memory_.met_silence_at;
-  if (pinged_at < met_silence_at && met_silence_at <= now) return true;
   const Duration phase(static_cast<std::uint64_t>(own_) % kOwnPingPeriod.count());
   const auto round = [&](Instant at) { return (at + phase).time_since_epoch() / kOwnPingPeriod; };
-  return round(pinged_at) != round(now);
+  return round(pinged_at) != round(loop_.Now());
 }
 
-void HostVoice::NoteSilentGateway() { memory_.met_silence_at = loop_.Now(); }
-
-std::vector<SessionId> HostVoice::TakeWords() {
+// Two that spend at once may pay for one ping.
+bool HostVoice::MayWatch(Duration waited, Duration unheard) {
   const Instant now = loop_.Now();
-  Instant spoke_at = memory_.spoke_at;
-  if (io::Within(kSpeakingPeriod, spoke_at, now) ||
-      !memory_.spoke_at.compare_exchange_strong(spoke_at, now)) {
-    return {};
-  }
-  std::vector<Slot*> crowd;
-  for (Slot& slot : memory_.slots) {
-    if (slot.session != SessionId{} && io::Within(kWordLife, slot.ran_at, now))
-      crowd.push_back(&slot);
-  }
-  if (crowd.size() < kLeastCrowd) return {};
+  Instant until = memory_.watched_until;
+  if (until < now || until > now + 2 * kWatchBurst * kWatchPeriod) until = now;
+  const int burst = waited < kLongWait ? kWatchBurst : kWatchBurst / 2;
+  if (until - now >= burst * kWatchPeriod) return unheard >= kLongestUnwatched;
+  memory_.watched_until = until + kWatchPeriod;
+  return true;
+}
 
+std::vector<wire::Word> HostVoice::TakeWords() {
+  const Instant now = loop_.Now();
+  if (!TakeTurn(memory_.spoke_at, kSpeakingPeriod, now)) return {};
   taken_.clear();
-  taken_at_ = now;
-  std::vector<SessionId> sessions;
-  for (Slot* const slot : crowd) {
-    if (sessions.size() == kMostSpokenFor) {
-      memory_.spoke_at = spoke_at;  // The next to tick speaks for the rest.
+  std::vector<wire::Word> words;
+  std::size_t bytes = 0;
+  for (Slot& slot : UsedSlots()) {
+    if (bytes >= kMostSpokenBytes) {
+      memory_.spoke_at = now - kSpeakingPeriod;  // The next to tick speaks for the rest.
       break;
     }
-    const SessionId session = slot->session;
-    if (slot->has_word.exchange(0) == 0) continue;
-    taken_.emplace_back(slot, session);
-    sessions.push_back(session);
+    if (!io::Within(kWordLife, slot.ran_at, now)) continue;
+    std::optional<wire::Word> word = slot.Take(/*again=*/false);
+    if (!word) continue;
+    bytes += slot.length;
+    taken_.emplace_back(&slot, word->session);
+    words.push_back(*std::move(word));
   }
-  return sessions;
+  return words;
 }
 
-void HostVoice::NoteAnswered(std::uint64_t view) {
-  if (taken_.empty()) return;
-  memory_.view = view;
-  for (const auto& [slot, session] : std::exchange(taken_, {})) {
-    if (slot->session == session) slot->spoken_for_at = taken_at_;
+void HostVoice::AddOwnWord(std::vector<wire::Word>& words) {
+  std::optional<wire::Word> word = std::exchange(unshared_, std::nullopt);
+  if (!word && HasSlot()) {
+    word = slot_->Take(/*again=*/false);
+    slot_->untaken = 0;  // Whatever has become of it.
+  }
+  if (word) words.push_back(*std::move(word));
+}
+
+void HostVoice::NoteAnswered(Instant at) { Mark(taken_, at); }
+
+// A word that has been taken may lie in a silent gateway.
+std::optional<std::vector<wire::Word>> HostVoice::TakeWordsForVoters() {
+  const Instant now = loop_.Now();
+  if (HasSlot() && io::Within(kVoterCallPeriod, slot_->called_for_at, now)) return std::nullopt;
+  taken_to_voters_.clear();
+  std::vector<wire::Word> words;
+  for (Slot& slot : UsedSlots()) {
+    if (&slot == slot_ || !io::Within(kWordLife, slot.ran_at, now)) continue;
+    std::optional<wire::Word> word = slot.Take(io::Within(kLongestLeaseGap, slot.left_at, now));
+    if (!word) continue;
+    slot.called_for_at = now;
+    taken_to_voters_.emplace_back(&slot, word->session);
+    words.push_back(*std::move(word));
+  }
+  AddOwnWord(words);
+  return words;
+}
+
+void HostVoice::NoteVotersAnswered() { Mark(taken_to_voters_, loop_.Now()); }
+
+void HostVoice::Mark(SpokenFor& clients, Instant at) {
+  for (const auto& [slot, session] : std::exchange(clients, {})) {
+    if (slot->session == session) slot->spoken_for_at = at;
   }
 }
 

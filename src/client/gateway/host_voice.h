@@ -1,55 +1,73 @@
-// A crowded host renews its idle clients' leases with one ping. See journal/one-voice.md.
+// A crowded host renews its clients' leases with one ping. See journal/one-voice.md.
 //
-// At each tick, a client that has nothing to say leaves word that it runs. Now and then one of them
-// takes all such words to its own gateway, and marks them once that has answered. Nobody is
-// elected, and nobody relies on it: a client whose mark is late pings for itself.
+// At its ticks, each client leaves word of what its own ping would say. Now and then one of them
+// takes all those words to its own gateway, or to the voters, and marks them once it is answered.
+// Nobody is elected, and nobody relies on it: a client whose mark is late pings for itself.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "io/loop.h"
+#include "wire/client_messages.h"
 #include "wire/handshake.h"
 
 namespace sluice::client {
-
-// A longer ping would wait for the gateway's memory.
-inline constexpr std::size_t kMostSpokenFor = 160;
 
 class HostVoice {
  public:
   HostVoice(io::Loop& loop, const wire::Credentials& credentials, SessionId own);
 
-  void LeaveWord();
-  // For a client that now has more to say than its word did.
-  void TakeWordBack();
-  // When the last ping for this client was sent that a node with a leader has answered.
-  // `view` sums up what it knows of the cluster. It has no mark if the speaker knew otherwise.
-  [[nodiscard]] Instant SpokenForAt(std::uint64_t view) const;
+  // At each tick. False while the host's clients are so few that they send less by themselves.
+  [[nodiscard]] bool Attend();
+  [[nodiscard]] bool WantsWord() const;
+  void Leave(wire::Word word);
+  // When a node with a leader last answered a ping that had this client's word.
+  [[nodiscard]] Instant SpokenForAt() const;
 
-  // Whether one that is spoken for, and last pinged then, is to try its own way to its gateway.
-  [[nodiscard]] bool OwesOwnPing(Instant pinged_at) const;
+  // `view` sums up what a client knows of the cluster. This one's is from its gateway just now.
+  void NoteView(std::uint64_t view);
   // The host may be cut off from other nodes too, so all try theirs now.
   void NoteSilentGateway();
+  // Whether one that last pinged then may have missed news, or lost its own way to its gateway.
+  [[nodiscard]] bool HasCauseToPing(Instant pinged_at, std::uint64_t view) const;
+  // Whether it is to try that way in any case.
+  [[nodiscard]] bool OwesOwnPing(Instant pinged_at) const;
+  // Whether it may ask its gateway for a sign of life, having waited that long for an answer, and
+  // heard nothing for `unheard`. The clients share a budget, since where all wait, load is the cause.
+  [[nodiscard]] bool MayWatch(Duration waited, Duration unheard);
 
-  // Those for whom this client is to ping now. None if it is not its turn, or they are few.
-  [[nodiscard]] std::vector<SessionId> TakeWords();
-  // A node with a leader has answered that ping.
-  void NoteAnswered(std::uint64_t view);
+  // The words for a ping that this client is to send now. None if it is not its turn.
+  [[nodiscard]] std::vector<wire::Word> TakeWords();
+  // For a ping that it sends anyway: those, and its own if nobody has taken that.
+  void AddOwnWord(std::vector<wire::Word>& words);
+  // A node with a leader answered that ping then.
+  void NoteAnswered(Instant at);
   void NoteUnanswered() { taken_.clear(); }
+
+  // The words for a call to the voters. Empty if a neighbour has just called them with this one's.
+  [[nodiscard]] std::optional<std::vector<wire::Word>> TakeWordsForVoters();
+  void NoteVotersAnswered();
 
  private:
   struct Slot;
   struct Memory;
+  using SpokenFor = std::vector<std::pair<Slot*, SessionId>>;
 
   [[nodiscard]] bool HasSlot() const;
+  void ClaimSlot();
+  [[nodiscard]] std::span<Slot> UsedSlots() const;
+  static void Mark(SpokenFor& clients, Instant at);
 
   io::Loop& loop_;
   SessionId own_;
   std::unique_ptr<io::Neighbours> neighbours_;
   Memory& memory_;
   Slot* slot_ = nullptr;
-  std::vector<std::pair<Slot*, SessionId>> taken_;
-  Instant taken_at_;
+  std::optional<wire::Word> unshared_;  // Too long for the slot.
+  Instant left_at_ = Instant::min();
+  SpokenFor taken_;
+  SpokenFor taken_to_voters_;
 };
 
 }  // namespace sluice::client

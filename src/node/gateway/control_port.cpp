@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "core/membership/membership.h"
 #include "core/recovery/lineage.h"
 #include "io/silence.h"
@@ -67,7 +69,7 @@ class ControlPort::Connection final : public io::Receiver {
   void RepeatLease() const {
     if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) {
       wire::Ping ping = BarePing();
-      ping.neighbours = neighbours_;
+      for (const SessionId neighbour : neighbours_) ping.words.push_back({neighbour});
       port_.NoteRenewal(ping);
     }
   }
@@ -218,8 +220,9 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
     session_ = ping.session;
-    if (ping.neighbours.size() * sizeof(SessionId) <= kLongMessageBytes)
-      neighbours_ = ping.neighbours;
+    const auto kept = ping.words | std::views::take(kLongMessageBytes / sizeof(SessionId)) |
+                      std::views::transform(&wire::Word::session);
+    neighbours_.assign(kept.begin(), kept.end());
     port_.NoteRenewal(ping);
     Reply(id, parts_.pong());
   }
@@ -419,11 +422,14 @@ std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {
 
 void ControlPort::NoteRenewal(const wire::Ping& ping) {
   std::vector<SessionId>& sessions = ping.bare ? leases_.bare_sessions : leases_.sessions;
-  sessions.push_back(ping.session);
-  sessions.insert(sessions.end(), ping.neighbours.begin(), ping.neighbours.end());
-  leases_.putting.insert(leases_.putting.end(), ping.putting.begin(), ping.putting.end());
-  leases_.held_up.insert(leases_.held_up.end(), ping.held_up.begin(), ping.held_up.end());
-  if (ping.pins) leases_.pins.emplace_back(ping.session, *ping.pins);
+  const auto note = [&](const auto& word) {
+    sessions.push_back(word.session);
+    leases_.putting.insert(leases_.putting.end(), word.putting.begin(), word.putting.end());
+    leases_.held_up.insert(leases_.held_up.end(), word.held_up.begin(), word.held_up.end());
+    if (word.pins) leases_.pins.emplace_back(word.session, *word.pins);
+  };
+  std::ranges::for_each(ping.words, note);
+  note(ping);
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }
