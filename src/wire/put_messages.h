@@ -45,6 +45,7 @@ struct Begin {
   LogIndex lists_if_declared_by = 0;
   bool only_fixed = false;              // As FixedPut::alone.
   std::vector<std::uint32_t> shared{};  // The arrays of its shared values, if it has no outline.
+  bool for_host = false;  // It asks for Grant::common_since.
 };
 
 // What a step has of one rank. Each put goes by the low half of the digest of its layout.
@@ -78,6 +79,8 @@ struct Grant {
   // If it was asked for, and the rank has put or sealed. Nothing is granted with it.
   std::optional<RankPuts> rank_puts{};
   std::uint64_t fingerprint = 0;  // The step's, or 0 if that is not known.
+  // If the grant would do for any rank's first put to the step: the entry that declared that.
+  LogIndex common_since = 0;
 };
 
 // Asks where boxes of a step are, to check its index lists while it fills. Answered by a

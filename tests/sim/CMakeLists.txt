@@ -28,8 +28,9 @@ math(EXPR seeds "${seeds} / 10")
 add_test(NAME simulator.small_steps COMMAND sluice_sim --small-steps --count ${seeds} --jobs 2)
 add_test(NAME simulator.racks COMMAND sluice_sim --racks --count ${seeds} --jobs 2)
 add_test(NAME simulator.lost_voters COMMAND sluice_sim --lost-voters --count ${seeds} --jobs 2)
+add_test(NAME simulator.crowded COMMAND sluice_sim --crowded --count ${seeds} --jobs 2)
 set_tests_properties(simulator simulator.small_steps simulator.racks simulator.lost_voters
-  PROPERTIES TIMEOUT 900 LABELS simulated)
+  simulator.crowded PROPERTIES TIMEOUT 900 LABELS simulated)
 
 # Expected to fail: each has a page in journal/bugs. Another change may shift a seed's history, so
 # each may also pass.

@@ -156,6 +156,8 @@ int main(int argc, char** argv) {
                "Put the hosts in racks, whose loss is to be survived");
   app.add_flag("--lost-voters", options.variant.lost_voters,
                "Also lose most voters for good, and have an operator go on without them");
+  app.add_flag("--crowded", options.variant.crowded,
+               "Put all ranks on one host, where they share their messages");
   app.add_flag("--whole-puts", options.variant.whole_puts,
                "Put no stream array by array, as for seeds from 0.5.0");
   app.add_flag("--only-recovery", options.only_recovery,

@@ -160,7 +160,7 @@ Script Nemesis::CutLinks() {
     if (rng_.Percent(85)) (rng_.Percent(40) ? near : far).push_back(machine.address);
   }
   for (const auto& rank : workload_.ranks()) {
-    if (rng_.Percent(50)) (rng_.Percent(50) ? near : far).push_back(rank->address());
+    if (rng_.Percent(50)) (rng_.Percent(50) ? near : far).push_back(rank->host());
   }
   const bool one_way = rng_.Percent(50);
   report_.Count(one_way ? "fault: partition one way" : "fault: partition",
@@ -348,7 +348,7 @@ Nemesis::Victims Nemesis::OnHosts(std::size_t hosts) {
 }
 
 std::string Nemesis::AnyAddress() {
-  return rng_.Percent(75) ? AnyMachine().address : workload_.AnyRank().address();
+  return rng_.Percent(75) ? AnyMachine().address : workload_.AnyRank().host();
 }
 
 void Nemesis::Stop(Machine& machine, bool silently) {

@@ -67,7 +67,7 @@ Script Nemesis::CutOffRack() {
   const Victims inside = InRackOf(AnyMachine());
   report_.Count("fault: cut off a rack", inside.front()->rack);
   std::vector<std::string> outside;
-  for (const auto& rank : workload_.ranks()) outside.push_back(rank->address());
+  for (const auto& rank : workload_.ranks()) outside.push_back(rank->host());
   for (const Machine* machine : Present()) {
     if (machine->rack != inside.front()->rack) outside.push_back(machine->address);
   }

@@ -28,7 +28,7 @@ void RankProcess::Start() {
   if (caller_) return;
   spdlog::info("* start {}", address_);
   finished_ = false;
-  process_ = &stage_.world.Spawn(address_);
+  process_ = &stage_.world.Spawn(host());
   caller_.emplace(stage_, process_->loop(), address_);
   script_.emplace(Run()).Start([this](Ended) { finished_ = true; });
 }

@@ -19,6 +19,7 @@ class RankProcess {
   [[nodiscard]] bool connected() const { return caller_ && caller_->connected(); }
   [[nodiscard]] bool finished() const { return finished_; }
   [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] std::string host() const { return stage_.plan.crowded ? "crowd" : address_; }
   [[nodiscard]] const StreamPlan& stream() const { return stream_; }
   // It has done with all earlier steps, and a new process starts here.
   [[nodiscard]] Step resume_at() const { return resume_at_; }

@@ -157,10 +157,11 @@ void UnplugCardsUntil(Instant end, World& world, std::size_t cards) {
 }  // namespace
 
 Report Simulate(std::uint64_t seed, bool verbose, const Variant& variant) {
-  const auto [cards, small_steps, racks, whole_puts, lost_voters] = variant;
+  const auto [cards, small_steps, racks, whole_puts, lost_voters, crowded] = variant;
   Rng rng(seed);
   Plan plan = Plan::Draw(rng, whole_puts);
   plan.cards = cards;
+  plan.crowded = crowded;
   if (racks) plan.PutInRacks(rng);
   if (small_steps) plan.ShrinkSteps(rng);
   if (lost_voters)

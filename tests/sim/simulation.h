@@ -12,6 +12,7 @@ struct Variant {
   bool racks = false;
   bool whole_puts = false;
   bool lost_voters = false;
+  bool crowded = false;
 };
 
 // Checks the promises after every event. Once the faults are over, every step must be put, read and

@@ -1,6 +1,8 @@
 // All the ranks of a run.
 #pragma once
 
+#include <list>
+
 #include "sim/ranks.h"
 #include "sim/subscriber.h"
 #include "sim/worker.h"
@@ -30,6 +32,8 @@ class Workload {
       }
     }
     for (const auto& rank : ranks_) rank->Start();
+    for (int count = 0; stage.plan.crowded && count < 8; ++count)
+      bystanders_.emplace_back(stage, stage.world.Spawn(ranks_.front()->host()));
   }
 
   [[nodiscard]] const std::vector<std::unique_ptr<RankProcess>>& ranks() const { return ranks_; }
@@ -57,8 +61,21 @@ class Workload {
   }
 
  private:
+  struct Bystander {
+    Bystander(const Stage& stage, Process& own)
+        : process(own), caller(stage, process.loop(), "bystander"), connecting(caller.Connect()) {
+      connecting.Start([](Ended) {});
+    }
+    ~Bystander() { process.Kill(); }
+
+    Process& process;
+    Caller caller;
+    Script connecting;
+  };
+
   Rng& rng_;
   std::vector<std::unique_ptr<RankProcess>> ranks_;
+  std::list<Bystander> bystanders_;
 };
 
 }  // namespace sluice::sim

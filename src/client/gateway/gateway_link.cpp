@@ -74,7 +74,10 @@ GatewayLink::Ticket GatewayLink::Ask(Timeout patience, wire::Request::What what,
   }
   asked_[serial_] = {std::move(on_reply), std::move(on_held), needs_leader};
   active_at_ = loop_.Now();
-  if (tick_at_ - active_at_ > kShortestTick) Arm(kShortestTick);
+  if (tick_.at - active_at_ > kShortestTick) {
+    displaced_tick_ = tick_;
+    Arm(kShortestTick);
+  }
   return {*this, serial_};
 }
 
@@ -94,8 +97,6 @@ void GatewayLink::LeaveFor(std::string why) {
 bool GatewayLink::IsGone(NodeId node) const {
   return node < map_.nodes.size() && HasGone(map_.nodes[node]);
 }
-
-bool GatewayLink::AnyIsGone() const { return std::ranges::any_of(map_.nodes, HasGone); }
 
 io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   Result<wire::Reply> reply = Decode<wire::Reply>(head);
@@ -121,7 +122,10 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
   if (auto* map = std::get_if<ClusterMap>(&reply->what)) {
     if (map->era != map_.era) shunning_ = {};  // Terms may be counted anew too.
     shunning_.Mark(*map);
-    if (map->version > map_.version || map->era != map_.era) hooks_.on_map(map_ = std::move(*map));
+    if (map->version > map_.version || map->era != map_.era) {
+      any_is_gone_ = std::ranges::any_of(map->nodes, HasGone);
+      hooks_.on_map(map_ = std::move(*map));
+    }
     Identify();
     CopyWayToVoters();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
@@ -129,6 +133,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     if (voice_) voice_->NoteView(View());
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
+    SpareQuickTick();
     asked.mapped().on_reply(std::move(reply->what));
   } else if (const auto* pong = std::get_if<wire::Pong>(&reply->what)) {
     OnPong(*pong);
@@ -177,6 +182,8 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
 }
 
 void GatewayLink::CopyWayToVoters() {
+  const std::uint64_t wanted = HashOf(View(), voter_calls_.spread().count());
+  if (std::exchange(way_made_for_, wanted) == wanted) return;
   way_to_voters_ = std::make_shared<const WayToVoters>(voter_calls_.WayIn(map_, credentials()));
 }
 
@@ -207,7 +214,7 @@ void GatewayLink::NoteWitness(Instant asked_at) {
   if (!awaiting_pong_ || asked_at < pinged_at_ || witnessed_at_) return;
   witnessed_at_ = loop_.Now();
   witness_took_ = *witnessed_at_ - asked_at;
-  if (tick_at_ - *witnessed_at_ > kShortestTick) Arm(kShortestTick);
+  if (tick_.at - *witnessed_at_ > kShortestTick) Arm(kShortestTick);
 }
 
 // Two answers that stood in one queue may come in either order.
@@ -376,14 +383,24 @@ void GatewayLink::Withdraw(std::uint64_t id) {
   if (asked_.erase(id) > 0) (void)Send(id, {}, wire::Cancel{});
 }
 
-void GatewayLink::Arm(Duration period) {
-  tick_at_ = loop_.Now() + period;
+void GatewayLink::Arm(PlannedTick tick) {
+  tick_ = tick;
   timer_ = std::make_unique<io::Lifetime>();
-  loop_.After(period, timer_->Guard([this, period] { Tick(period); }));
+  loop_.After(tick.at - loop_.Now(), timer_->Guard([this] { Tick(tick_.period); }));
+}
+
+// It would wake the process for nothing. One that asks all the time does better to keep its timer.
+void GatewayLink::SpareQuickTick() {
+  constexpr int kMostSpared = 4;
+  if (!displaced_tick_ || !asked_.empty() || awaiting_pong_ || spared_ticks_ == kMostSpared) return;
+  ++spared_ticks_;
+  Arm(*std::exchange(displaced_tick_, std::nullopt));
 }
 
 void GatewayLink::Tick(Duration period) {
-  const Duration late = loop_.Now() - tick_at_;
+  const Duration late = loop_.Now() - tick_.at;
+  displaced_tick_.reset();
+  spared_ticks_ = 0;
   JoinInWithHost(period, late);
   // Unless another node is prompt, calls to the voters would stand in that queue too.
   const bool unsent = connection_ && awaiting_pong_ &&

@@ -78,7 +78,11 @@ class GatewayLink final : private io::Receiver {
   [[nodiscard]] LogIndex seen() const { return seen_.index; }
   // Dead or removed, by the map.
   [[nodiscard]] bool IsGone(NodeId node) const;
-  [[nodiscard]] bool AnyIsGone() const;
+  [[nodiscard]] bool AnyIsGone() const { return any_is_gone_; }
+  // What it knows of the nodes' health and roles, in short.
+  [[nodiscard]] std::uint64_t View() const;
+  // Whether its host has enough clients for them to share their messages.
+  [[nodiscard]] bool in_crowd() const { return in_crowd_; }
   [[nodiscard]] std::uint32_t parity() const { return map_.policy.parity; }
   [[nodiscard]] std::uint64_t map_version() const { return map_.version; }
   [[nodiscard]] std::uint64_t max_request_items() const { return map_.max_request_items; }
@@ -101,6 +105,11 @@ class GatewayLink final : private io::Receiver {
     bool needs_leader = true;
   };
 
+  struct PlannedTick {
+    Instant at;
+    Duration period{};
+  };
+
   io::Landing OnHead(ByteView head, std::size_t body_bytes) override;
   void OnClosed(const Error& why) override;
   void OnPong(const wire::Pong& pong);
@@ -118,10 +127,10 @@ class GatewayLink final : private io::Receiver {
   // At each tick, which was planned for `period` after the last, and came `late`.
   void JoinInWithHost(Duration period, Duration late);
   void PingIfDue();
-  // What it knows of the nodes' health and roles, in short.
-  [[nodiscard]] std::uint64_t View() const;
   void Withdraw(std::uint64_t id);
-  void Arm(Duration period);
+  void Arm(Duration period) { Arm({loop_.Now() + period, period}); }
+  void Arm(PlannedTick tick);
+  void SpareQuickTick();
   void Tick(Duration period);
   void Watch(Duration period);
   void LeaveFor(std::string why);
@@ -133,6 +142,7 @@ class GatewayLink final : private io::Receiver {
   Hooks hooks_;
   wire::ClusterFile cluster_;
   ClusterMap map_;
+  bool any_is_gone_ = false;
   wire::Shunning shunning_;
   core::Landmark seen_;
   bool hurried_ = false;
@@ -146,6 +156,7 @@ class GatewayLink final : private io::Receiver {
   Scouts scouts_;
   VoterCalls voter_calls_{loop_, [this] { OnVotersAnswer(); }};
   std::shared_ptr<const WayToVoters> way_to_voters_;
+  std::uint64_t way_made_for_ = 0;
 
   std::unique_ptr<GatewayConnection> connection_;
   std::unique_ptr<GatewayConnection> left_;  // For a few seconds, or until another is answered.
@@ -177,7 +188,9 @@ class GatewayLink final : private io::Receiver {
   Duration slack_{};
   Instant patience_changed_at_;
 
-  Instant tick_at_;
+  PlannedTick tick_;
+  std::optional<PlannedTick> displaced_tick_;  // By a request's quicker one.
+  int spared_ticks_ = 0;  // Since the last.
   std::unique_ptr<io::Lifetime> timer_;
 };
 

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/checksum.h"
-#include "base/codec.h"
 #include "base/periods.h"
+#include "client/gateway/shared_text.h"
 #include "transfer/flow/board.h"
 
 namespace sluice::client {
@@ -14,7 +13,6 @@ namespace {
 // Part of the shared memory's name. Change it with anything in HostVoice::Memory.
 constexpr int kVoiceVersion = 3;
 constexpr std::size_t kVoiceSlots = 2048;
-constexpr std::size_t kMostWordBytes = 192;
 constexpr Duration kSlotLapse = 2s;
 // Two pings fall within each idle tick, so one may be lost.
 constexpr Duration kSpeakingPeriod = kLongestLeaseGap / 4;
@@ -45,31 +43,12 @@ bool TakeTurn(std::atomic<Instant>& last, Duration period, Instant now) {
 }  // namespace
 
 struct HostVoice::Slot {
-  using Text = std::array<std::uint64_t, kMostWordBytes / sizeof(std::uint64_t)>;
-
-  static std::uint64_t SumOf(const Text& text) {
-    return ChecksumOf(std::as_bytes(std::span(text))) | std::uint64_t{1} << 63;
-  }
-
-  void Write(ByteView word) {
-    Text copy{};
-    std::ranges::copy(word, std::as_writable_bytes(std::span(copy)).begin());
-    for (std::size_t i = 0; i < copy.size(); ++i) text[i].store(copy[i], std::memory_order_relaxed);
-    length = word.size();
-    untaken = sum = SumOf(copy);
-  }
-
-  // Empty if it is being written. `again` also gives one that has been taken.
+  // `again` also gives one that has been taken. Its owner writes only while none is to be taken.
   std::optional<wire::Word> Take(bool again) {
-    std::uint64_t expected = again ? sum : untaken;
-    if (expected == 0) return std::nullopt;
-    Text copy;
-    for (std::size_t i = 0; i < copy.size(); ++i) copy[i] = text[i].load(std::memory_order_relaxed);
-    Result<wire::Word> word = Decode<wire::Word>(
-        std::as_bytes(std::span(copy)).first(std::min<std::uint64_t>(length, kMostWordBytes)));
-    if (SumOf(copy) != expected || !word || word->session != session) return std::nullopt;
-    if (!untaken.compare_exchange_strong(expected, 0) && !again) return std::nullopt;
-    return *std::move(word);
+    if (!again && untaken == 0) return std::nullopt;
+    std::optional<wire::Word> taken = word.Read();
+    const bool was_untaken = untaken.exchange(0) != 0;
+    return taken && taken->session == session && (was_untaken || again) ? taken : std::nullopt;
   }
 
   std::atomic<SessionId> session;
@@ -77,10 +56,8 @@ struct HostVoice::Slot {
   std::atomic<Instant> left_at;
   std::atomic<Instant> spoken_for_at;
   std::atomic<Instant> called_for_at;
-  std::atomic<std::uint64_t> sum;      // Of the text.
-  std::atomic<std::uint64_t> untaken;  // That, or 0.
-  std::atomic<std::uint64_t> length;
-  std::array<std::atomic<std::uint64_t>, std::tuple_size_v<Text>> text;
+  std::atomic<std::uint64_t> untaken;
+  SharedText<wire::Word> word;
 };
 
 struct HostVoice::Memory {
@@ -115,7 +92,7 @@ void HostVoice::ClaimSlot() {
     Instant ran_at = slot.ran_at;
     if (slot.session != SessionId{} && io::Within(kSlotLapse, ran_at, now)) continue;
     if (!slot.ran_at.compare_exchange_strong(ran_at, now)) continue;
-    slot.untaken = slot.sum = 0;
+    slot.untaken = 0;
     slot.spoken_for_at = slot.called_for_at = Instant::min();
     slot.session = own_;
     slot_ = &slot;
@@ -144,13 +121,12 @@ bool HostVoice::WantsWord() const {
 
 void HostVoice::Leave(wire::Word word) {
   left_at_ = loop_.Now();
-  const Bytes text = Encode(word);
-  if (text.size() > kMostWordBytes || !HasSlot()) {
+  if (!HasSlot() || !slot_->word.Write(word)) {
     unshared_ = std::move(word);
     return;
   }
-  slot_->Write(text);
   slot_->left_at = left_at_;
+  slot_->untaken = 1;
 }
 
 Instant HostVoice::SpokenForAt() const {
@@ -199,7 +175,7 @@ std::vector<wire::Word> HostVoice::TakeWords() {
     if (!io::Within(kWordLife, slot.ran_at, now)) continue;
     std::optional<wire::Word> word = slot.Take(/*again=*/false);
     if (!word) continue;
-    bytes += slot.length;
+    bytes += slot.word.size();
     taken_.emplace_back(&slot, word->session);
     words.push_back(*std::move(word));
   }
@@ -208,10 +184,7 @@ std::vector<wire::Word> HostVoice::TakeWords() {
 
 void HostVoice::AddOwnWord(std::vector<wire::Word>& words) {
   std::optional<wire::Word> word = std::exchange(unshared_, std::nullopt);
-  if (!word && HasSlot()) {
-    word = slot_->Take(/*again=*/false);
-    slot_->untaken = 0;  // Whatever has become of it.
-  }
+  if (!word && HasSlot()) word = slot_->Take(/*again=*/false);
   if (word) words.push_back(*std::move(word));
 }
 

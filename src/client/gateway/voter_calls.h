@@ -31,6 +31,7 @@ class VoterCalls {
   // A neighbour's gateway has answered a renewal that was sent that long ago.
   void NoteSpokenFor(Duration ago);
   [[nodiscard]] const std::vector<NodeId>& voters() const { return lifeline_.voters; }
+  [[nodiscard]] Timeout spread() const { return lifeline_.spread; }
   // `awake` is the time since the last call, less any in which this process did not run.
   [[nodiscard]] bool Due(Duration awake);
   [[nodiscard]] WayToVoters WayIn(const ClusterMap& map,

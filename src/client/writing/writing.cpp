@@ -417,6 +417,18 @@ transfer::PutJob Writing::JobOf(const WriterState& writer, const PutCall& call,
   return job;
 }
 
+// It is the first try of a writer's first put to a new step. To a node of its own host, a request
+// costs no more than a neighbour's bell.
+bool Writing::MayShareGrant(const Tries& tries, const WriterState& writer,
+                            const wire::Begin& begin) const {
+  // Nearer its deadline, a put that has no room must hear why at once.
+  constexpr Timeout kLeastLeft = 5s;
+  return gateway_.in_crowd() && liaison_.has_remote_nodes() && begin.declare.declaration &&
+         begin.outline && !begin.parcel && begin.unrefused && writer.tenure != 0 &&
+         writer.adds_to_steps && writer.last_granted.first < begin.declare.step &&
+         tries.Left() >= kLeastLeft;
+}
+
 Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& call,
                                   std::optional<wire::Parcel> parcel, bool lists) {
   const io::Span span("put/room");
@@ -435,12 +447,27 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
   call.waits_since = call.waits_since.value_or(loop_.Now());
   const std::shared_ptr<const Schema> given = call.schema;
   std::optional<Error> as_given;
+  if (given) begin.declare.declaration = {given->digest()};
+  std::optional<HostGrants::Claim> claim;
+  std::optional<wire::Grant> neighbours;
+  if (MayShareGrant(tries, writer, begin)) {
+    if (!host_grants_) host_grants_.emplace(loop_, gateway_.credentials());
+    auto waiting = claim.emplace(*host_grants_, begin).Await(gateway_.View());
+    neighbours = co_await waiting;
+    if (neighbours && neighbours->common_since <= begin.lists_if_declared_by) neighbours.reset();
+    begin.for_host = claim->asks_for_host();
+  }
   for (bool looked_again = false;; send_body = true) {
     if (call.schema) begin.declare.declaration = {call.schema->digest()};
     if (send_body) begin.declare.declaration->body = call.schema->declaration();
     begin.declare.as_of = gateway_.seen();
-    auto asked = liaison_.Ask<wire::Grant>(tries.Left(), begin, tries.HoldListener());
-    Result<wire::Grant> grant = co_await asked;
+    Result<wire::Grant> grant;
+    if (neighbours) {
+      grant = *std::exchange(neighbours, std::nullopt);
+    } else {
+      auto asked = liaison_.Ask<wire::Grant>(tries.Left(), begin, tries.HoldListener());
+      grant = co_await asked;
+    }
     if (grant) tries.NoteLetGo();
     if (!grant && grant.error().code == Code::kBackpressure) tries.NoteHeld(grant.error());
     while (!grant && gateway_.hears_old_gateway() && tries.AwaitsReason()) {
@@ -475,7 +502,9 @@ Steps<wire::Grant> Writing::Begin(Tries& tries, WriterState& writer, PutCall& ca
       call.schema = *schema;
     }
     writer.schema = call.schema;
+    if (claim && call.schema == given) claim->Share(*grant, gateway_.View());
     writer.last_granted = {call.step, grant->fingerprint};
+    writer.adds_to_steps = !grant->repeat_only;
     if (grant->counted_fixed && writer.fixed.keeps) writer.fixed.counts = false;
     if (begin.lists_if_declared_by != 0 && call.schema->has_fixed())
       LearnPuts(writer.fixed, call.step, grant->rank_puts);

@@ -11,6 +11,7 @@
 #include "client/states/states.h"
 #include "client/tables/step_lists.h"
 #include "client/writing/attendance.h"
+#include "client/writing/host_grants.h"
 #include "client/writing/turn.h"
 #include "client/writing/turned_away.h"
 
@@ -79,6 +80,9 @@ class Writing {
   // With `lists`, it asks for the rank's puts if the writer may not know them all.
   Steps<wire::Grant> Begin(Tries& tries, WriterState& writer, PutCall& call,
                            std::optional<wire::Parcel> parcel, bool lists = false);
+  // Whether the request may be left to one of the host's ranks.
+  [[nodiscard]] bool MayShareGrant(const Tries& tries, const WriterState& writer,
+                                   const wire::Begin& begin) const;
   // Tries for as long as it may. `call` is the one that `turn` acts for.
   Steps<void> Save(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
   Steps<void> Store(Tries& tries, WriterState& writer, const Turn& turn, PutCall& call);
@@ -112,6 +116,7 @@ class Writing {
   std::string host_;
   Attendance attendance_{loop_};
   TurnedAway turned_away_{loop_, std::bind_front(&Writing::LookForTakeover, this)};
+  std::optional<HostGrants> host_grants_;
   std::map<Token, std::weak_ptr<WriterState>> writers_;  // That have not ended.
   transfer::Packing packing_ = transfer::Packing::kForSpeed;
 };

@@ -148,6 +148,17 @@ bool ListsPuts(const core::StagedStep& staged, const wire::Begin& begin) {
           std::ranges::count(staged.contents.puts, rank, &core::Put::participant) > 0);
 }
 
+// Whether the ranks' first puts would all be granted in the same way.
+bool GrantsAlike(const core::Stream& stream, const core::StagedStep& staged) {
+  if (staged.fill.late || core::OutrunsReservation(staged)) return false;
+  Rank leased = 0;
+  for (const auto& [first, page] : stream.writers.leases.pages) {
+    for (const core::Leases::Entry& entry : page.entries)
+      leased += entry.token != Token{} && first + entry.place < staged.declaration().participants;
+  }
+  return leased == staged.declaration().participants;
+}
+
 wire::RankPuts PutsOf(const core::StagedStep& staged, Rank rank) {
   wire::RankPuts puts{core::HasSealed(staged, rank), core::LayoutsOf(staged, rank)};
   const std::optional<core::FixedParts>& parts = staged.contents.fixed_parts;
@@ -402,6 +413,8 @@ std::optional<wire::Reply::What> Lookups::GrantFor(const core::StagedStep& stage
     grant.use_shunned = MustUseEveryHost();
   }
   grant.counted_fixed = core::HasCountedFixed(StreamOf(staged));
+  if (begin.for_host && !grant.repeat_only && GrantsAlike(StreamOf(staged), staged))
+    grant.common_since = staged.declared_at;
   if (!begin.declare.declaration) grant.declaration = staged.declaration();
   return grant;
 }

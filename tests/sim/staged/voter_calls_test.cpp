@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 #include <list>
+#include <set>
 
 #include "sim/staged/user.h"
 
@@ -12,10 +13,11 @@ namespace {
 // Each rank is a process of its own, and has put a step with a fill timeout of 2 s.
 class Crowd : public Users {
  public:
-  Crowd(std::uint64_t seed, NodeId nodes, Rank ranks) : Users(seed, RoomyPlan(nodes)) {
+  Crowd(std::uint64_t seed, NodeId nodes, Rank ranks, Rank per_host = 1) : Users(seed, RoomyPlan(nodes)) {
     std::vector<Call<User::WriterPtr>> opens;
     for (Rank rank = 0; rank < ranks; ++rank) {
-      User& user = users.emplace_back(world, cluster, fmt::format("user{}", rank));
+      User& user = users.emplace_back(world, cluster, fmt::format("user{}", rank / per_host));
+      hosts_.insert(user.host());
       opens.push_back(user.StartOpenWriter("s", rank));
     }
     for (auto open = opens.begin(); User & user : users) {
@@ -40,9 +42,8 @@ class Crowd : public Users {
     std::uint64_t most = 0;
     for (const Machine* voter : voters) {
       std::uint64_t sum = 0;
-      for (const User& user : users) {
-        sum += world.network().Messages(user.host(), voter->address, kControlPort);
-      }
+      for (const std::string& host : hosts_)
+        sum += world.network().Messages(host, voter->address, kControlPort);
       most = std::max(most, sum);
     }
     return most;
@@ -62,6 +63,7 @@ class Crowd : public Users {
     return plan;
   }
 
+  std::set<std::string> hosts_;
   std::vector<User::WriterPtr> writers_;
 };
 
@@ -107,6 +109,28 @@ TEST(VoterCalls, ADeadRankIsBlamedSoonWhileAllOtherNodesArePaused) {
     crowd.Pass(1s);
     EXPECT_EQ(crowd.Lost(), 1) << seed;
   }
+}
+
+TEST(VoterCalls, NoRankOfACrowdedHostIsBlamedWhileOnlyAQuorumRuns) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Crowd crowd(seed, 12, 100, /*per_host=*/seed % 2 == 0 ? 10 : 100);
+    crowd.PauseOthers();
+    std::ranges::stable_partition(crowd.voters, [](auto* one) { return !one->node->Leading(); });
+    crowd.voters[3]->process->Pause();
+    crowd.voters[4]->process->Pause();
+    EXPECT_FALSE(crowd.AnyLostWithin(15s)) << seed;
+    crowd.users.back().Pause();
+    EXPECT_TRUE(crowd.AnyLostWithin(3200ms)) << seed;
+  }
+}
+
+// Every answer is late, so every rank would call each voter twice a second.
+TEST(VoterCalls, ACrowdedHostCallsThemForAllItsRanks) {
+  Crowd crowd(1, 32, 200, /*per_host=*/200);
+  const std::uint64_t before = crowd.MessagesToAVoter();
+  crowd.PauseOthers();
+  EXPECT_FALSE(crowd.AnyLostWithin(3s));
+  EXPECT_LT(crowd.MessagesToAVoter() - before, 3 * 200);
 }
 
 // In a cluster of this size, clients avoid the voters as gateways. RANKS and NODES are for trials.
