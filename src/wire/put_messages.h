@@ -45,7 +45,7 @@ struct Begin {
   LogIndex lists_if_declared_by = 0;
   bool only_fixed = false;              // As FixedPut::alone.
   std::vector<std::uint32_t> shared{};  // The arrays of its shared values, if it has no outline.
-  bool for_host = false;  // It asks for Grant::common_since.
+  bool for_host = false;                // It asks for Grant::common_since.
 };
 
 // What a step has of one rank. Each put goes by the low half of the digest of its layout.

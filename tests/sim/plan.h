@@ -99,7 +99,7 @@ struct Plan {
   node::UpkeepLimits upkeep{};
   Link link;
   std::size_t cards = 1;  // Of every host. It is not drawn.
-  bool crowded = false;  // Nor is this: all ranks share a host, with idle clients beside them.
+  bool crowded = false;   // Nor is this: all ranks share a host, with idle clients beside them.
   Duration post_jitter{};
 
   std::vector<StreamPlan> streams;

@@ -51,7 +51,11 @@ wire::Word WordOf(wire::Ping ping) {
 }  // namespace
 
 GatewayLink::GatewayLink(io::Loop& loop, SessionId session, ClusterSource source, Hooks hooks)
-    : loop_(loop), source_(std::move(source)), hooks_(std::move(hooks)), session_(session), patience_(kFirstPatience) {
+    : loop_(loop),
+      source_(std::move(source)),
+      hooks_(std::move(hooks)),
+      session_(session),
+      patience_(kFirstPatience) {
   Arm(kLongestTick);
 }
 
@@ -199,10 +203,10 @@ void GatewayLink::NoteHeard() {
 
 void GatewayLink::CallVotersIfDue(Duration awake) {
   if (!voter_calls_.Due(awake)) return;
-  std::optional<std::vector<wire::Word>> words;
-  if (in_crowd_ && !(words = voice_->TakeWordsForVoters())) return;
+  auto words = in_crowd_ ? voice_->TakeWordsForVoters() : std::vector<wire::Word>();
+  if (!words) return;
   wire::Ping ping = hooks_.ping();
-  if (words) ping.words = *std::move(words);
+  ping.words = *std::move(words);
   voter_calls_.Renew(ping, voter_calls_.WayIn(map_, credentials()));
 }
 
@@ -373,8 +377,8 @@ void GatewayLink::PingIfDue() {
   const bool has_cause = voice_->HasCauseToPing(pinged_at_, View());
   if (!words.empty() ||
       (may_be_due && (!spoken_for_ || has_cause || voice_->OwesOwnPing(pinged_at_))) ||
-      (waits && (has_cause || voice_->MayWatch(now - active_at_,
-                                               now - std::max(active_at_, pinged_at_))))) {
+      (waits &&
+       (has_cause || voice_->MayWatch(now - active_at_, now - std::max(active_at_, pinged_at_))))) {
     SendPing(std::move(words));
   }
 }

@@ -190,7 +190,7 @@ class GatewayLink final : private io::Receiver {
 
   PlannedTick tick_;
   std::optional<PlannedTick> displaced_tick_;  // By a request's quicker one.
-  int spared_ticks_ = 0;  // Since the last.
+  int spared_ticks_ = 0;                       // Since the last.
   std::unique_ptr<io::Lifetime> timer_;
 };
 

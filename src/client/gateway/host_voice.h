@@ -34,7 +34,8 @@ class HostVoice {
   // Whether it is to try that way in any case.
   [[nodiscard]] bool OwesOwnPing(Instant pinged_at) const;
   // Whether it may ask its gateway for a sign of life, having waited that long for an answer, and
-  // heard nothing for `unheard`. The clients share a budget, since where all wait, load is the cause.
+  // heard nothing for `unheard`. The clients share a budget, since where all wait, load is the
+  // cause.
   [[nodiscard]] bool MayWatch(Duration waited, Duration unheard);
 
   // The words for a ping that this client is to send now. None if it is not its turn.

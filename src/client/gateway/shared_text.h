@@ -21,7 +21,8 @@ class SharedText {
     if (bytes.size() > sizeof(Text)) return false;
     Text text{};
     std::ranges::copy(bytes, std::as_writable_bytes(std::span(text)).begin());
-    for (std::size_t i = 0; i < text.size(); ++i) text_[i].store(text[i], std::memory_order_relaxed);
+    for (std::size_t i = 0; i < text.size(); ++i)
+      text_[i].store(text[i], std::memory_order_relaxed);
     length_ = bytes.size();
     sum_ = DigestOf(bytes).low;
     return true;
@@ -30,7 +31,8 @@ class SharedText {
   [[nodiscard]] std::optional<T> Read() const {
     const std::uint64_t sum = sum_;
     Text text;
-    for (std::size_t i = 0; i < text.size(); ++i) text[i] = text_[i].load(std::memory_order_relaxed);
+    for (std::size_t i = 0; i < text.size(); ++i)
+      text[i] = text_[i].load(std::memory_order_relaxed);
     const ByteView bytes = std::as_bytes(std::span(text)).first(std::min(size(), sizeof text));
     if (DigestOf(bytes).low != sum) return std::nullopt;
     Result<T> value = Decode<T>(bytes);

@@ -72,7 +72,7 @@ struct WriterState {
   PastPut past_put{};
   CutShortPut cut_short{};
   std::pair<Step, std::uint64_t> last_granted{};          // With that step's fingerprint.
-  bool adds_to_steps = false;  // That grant was not only for a repeat.
+  bool adds_to_steps = false;                             // That grant was not only for a repeat.
   NodeId reader_at = kNoNode;                             // See wire::Grant.
   std::vector<std::weak_ptr<const PutBuffer>> buffers{};  // Of puts that may not have succeeded.
   // Whether packing saves time, going by the last put. Before any, whether there is a link at all.

@@ -49,10 +49,9 @@ HostGrants::HostGrants(io::Loop& loop, const wire::Credentials& credentials)
 
 HostGrants::Claim::Claim(HostGrants& grants, const wire::Begin& begin)
     : grants_(grants),
-      key_(DigestOf(Encode(std::pair(
-          std::pair(begin.stream, begin.life),
-          std::pair(std::pair(begin.epoch, begin.declare.step),
-                    begin.declare.declaration.value().digest))))),
+      key_(DigestOf(Encode(std::pair(std::pair(begin.stream, begin.life),
+                                     std::pair(std::pair(begin.epoch, begin.declare.step),
+                                               begin.declare.declaration.value().digest))))),
       post_(grants.memory_.posts[(ChecksumOf(std::as_bytes(std::span(begin.stream))) +
                                   begin.declare.step % kPostsPerStream) %
                                  kGrantPosts]) {}
@@ -83,7 +82,8 @@ io::Coroutine<std::optional<wire::Grant>> HostGrants::Claim::Await(std::uint64_t
     Alarm::Sleeper sleeper;
     grants_.rung_.Add(sleeper);
     post_.bells[post_.waiting++ % kMostWaitingForGrant] = grants_.neighbours_->own_bell();
-    if ((notice = Look())) break;
+    notice = Look();  // It may have come before the bell was there.
+    if (notice) break;
     const io::Lifetime asleep;
     loop.After(until - loop.Now(), asleep.Guard([wake = sleeper.woken.Setter()] { wake(true); }));
     co_await sleeper.woken;

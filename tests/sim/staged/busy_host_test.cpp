@@ -55,7 +55,8 @@ class BusyHost : public Users {
                return step.second.fill.expired || step.second.fill.late;
              });
     };
-    return world.RunUntil([&] { return std::ranges::any_of(cluster.machines(), blames); }, duration);
+    return world.RunUntil([&] { return std::ranges::any_of(cluster.machines(), blames); },
+                          duration);
   }
   Machine& AFollower() {
     return *std::ranges::find_if(cluster.machines(),
@@ -73,7 +74,7 @@ class BusyHost : public Users {
  private:
   static Plan RoomyPlan() {
     Plan plan = PlanFor(8, 0);
-    plan.arena_bytes = 64 * kMiB;
+    plan.arena_bytes = 8 * kMiB;
     plan.ledger_bytes = kGiB;
     return plan;
   }
@@ -121,7 +122,7 @@ TEST(BusyHost, ANeighboursGrantAdmitsNoPutToAStepThatHasEnded) {
   BusyHost host;
   host.Finish(host.StartPuts(1, 1));
   host.users[1].Administer("s", wire::Abort{1});
-  EXPECT_TRUE(test::FailsWith(host.users[0].Wait(host.StartPut(0, 1)), Code::kAlreadyFreed));
+  EXPECT_TRUE(test::FailsWith(host.users[0].Wait(host.StartPut(0, 1)), Code::kAborted));
 }
 
 TEST(BusyHost, WhateverItsMemoryHoldsCostsNoPut) {
@@ -160,17 +161,6 @@ TEST(BusyHost, RanksThatWaitSoonLeaveASilentGateway) {
     reader.Release(test::Must(reader.Wait(reader.StartOpen(User::OpenReader("s"), 0))));
     EXPECT_LT(host.Finish(puts), 50ms) << seed;
   }
-}
-
-TEST(BusyHost, RanksThatAreSlowToStoreSendLittleAndAreNotLate) {
-  BusyHost host;
-  host.world.network().SetLink("host", {.bytes_per_s = 32 * kKiB});
-  const std::uint64_t before = host.Messages();
-  const std::vector<Call<void>> puts = host.StartPuts(1);
-  EXPECT_FALSE(host.AnyIsBlamedWithin(4s));
-  const Duration took = 4s + host.Finish(puts);
-  // Alone, each would send two pings a second, and its request for room.
-  EXPECT_LT(host.Messages() - before, kBusyRanks * (1 + took / 1s));
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace {
 // Each rank is a process of its own, and has put a step with a fill timeout of 2 s.
 class Crowd : public Users {
  public:
-  Crowd(std::uint64_t seed, NodeId nodes, Rank ranks, Rank per_host = 1) : Users(seed, RoomyPlan(nodes)) {
+  Crowd(std::uint64_t seed, NodeId nodes, Rank ranks, Rank per_host = 1)
+      : Users(seed, RoomyPlan(nodes)) {
     std::vector<Call<User::WriterPtr>> opens;
     for (Rank rank = 0; rank < ranks; ++rank) {
       User& user = users.emplace_back(world, cluster, fmt::format("user{}", rank / per_host));
