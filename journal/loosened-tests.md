@@ -55,3 +55,14 @@ After a salvage, such a stream also gives `data_lost` once, since it looks just 
 ## Planted bugs
 
 Ten of the simulator's planted bugs no longer applied. All were mended, and each was seen to be caught. `ignore-the-names-of-runs` was missed at first, because a step of two runs now also waits for repeats. It takes out both guards.
+
+## Changes on the way to 0.7.0
+
+A model that had written none of these read them again.
+
+| Change | Verdict |
+|---|---|
+| The simulator's subscriber lets a lone reader's opened step be skipped | As strict, for the new rule. A group of several ranks still may not skip what it has begun. A skip under a lone reader that is at work fails its get, and one after its release has begun is now refused too, which it was not by name before. It does not ask whether a put needed the deserted step's room. `ADesertedStepGivesWayUnlessRanksWouldSeeDifferentSteps` pins which steps may go. The planted bug `skip-an-opened-step` is still caught, at seed 31 |
+| The history's checker passes the skip of a deserted step | As strict. It excuses only the one step that was open when a lone reader subscribed again, and a later `next` of that step ends the excuse. Its own test refuses the skip for several ranks, and after a release |
+| `test_drawn_legs` draws no "close and fail" after a short record, and follows no advice about half a record that a failing program closed | Narrower, in a test that is new in this release. No check of values or of survival has changed. The first leaves out a case in which the program's record is saved by design, so no drawn leg covers it. The second concerns only advice: that leg's steps and rows are still compared |
+| `test_late_comers` expects one masked row where it expected two rows for a period | As strict. It still compares every count and mean exactly, and now also the row that is set aside |

@@ -12,3 +12,6 @@ are on the move or awaited, since one pass a second would slow a group that catc
 **Test.** tests/bugs/limits/test_idle_leader_walks_the_backlog.py.
 
 **Cost.** Behind a deep backlog, an idle catalog may stay for a few seconds more.
+
+**Later.** On a busy machine the leader still took 0.05 to 0.06 of a core more than its followers, which is all that the test allows. The catalogs' pass was the largest part.
+It now comes a fifth as often while no step comes or goes and nothing awaits it, and the leader takes 0.02 more. The test is unchanged.

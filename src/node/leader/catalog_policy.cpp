@@ -24,6 +24,8 @@ constexpr Duration kPagePatience = 2s;
 constexpr Duration kSparedFor = 30s;
 // Passes come so many times as often while catalogs are on the move, or calls wait for that.
 constexpr int kHasteWhenAwaited = 10;
+// And so many times as seldom while no step comes or goes.
+constexpr int kLeisureWhenStill = 5;
 
 // Whether the ledger would pass so many eighths of its budget, with `more`.
 bool Exceeds(const core::State& state, std::uint64_t more, std::uint64_t eighths) {
@@ -104,8 +106,15 @@ std::vector<core::Command> CatalogPolicy::Review(Instant now) {
     return {};
   }
   const bool is_awaited = had_work_ || round.starved || !state_.catalogs.wanted.empty();
-  const Duration period = PassPeriodFor(state_.steps.size() + state_.streams.size());
-  if (!passes_.Due(now, is_awaited ? period / kHasteWhenAwaited : period)) return {};
+  const std::pair steps(state_.steps.size(), state_.next_generation());
+  Duration period = PassPeriodFor(state_.steps.size() + state_.streams.size());
+  if (is_awaited) {
+    period /= kHasteWhenAwaited;
+  } else if (steps == steps_passed_) {
+    period *= kLeisureWhenStill;
+  }
+  if (!passes_.Due(now, period)) return {};
+  steps_passed_ = steps;
   std::erase_if(ages_, [this](const auto& one) { return !state_.steps.contains(one.first); });
   std::erase_if(spared_until_, [now](const auto& one) { return one.second <= now; });
   for (const Generation generation : state_.catalogs.wanted) {

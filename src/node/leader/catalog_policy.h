@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "core/records/state.h"
@@ -63,7 +64,8 @@ class CatalogPolicy {
   const core::State& state_;
   CatalogLimits limits_;
   Pace passes_;
-  bool had_work_ = false;  // In the last of those.
+  bool had_work_ = false;                            // In the last of those.
+  std::pair<std::size_t, Generation> steps_passed_;  // How many there were then, and the next.
   std::map<Generation, Ages> ages_;
   std::map<NodeId, Instant> spared_until_;
 };
