@@ -16,6 +16,8 @@ constexpr int kEventsPerTurn = 256;
 // Keep "for ever" clear of overflow.
 constexpr Duration kLongestSleep = 1h;
 constexpr Duration kLongestTimer = 24h * 365 * 100;
+// To look further for an urgent one would cost more than a needless waking.
+constexpr int kMostTimersPassed = 16;
 // Waking a sleeping core costs the sender about as much as the message does, and the receiver more.
 constexpr Duration kShortWait = 400us;
 // Longer than the lulls between the steps of a stream that fills the cores.
@@ -82,7 +84,28 @@ std::uint64_t EpollLoop::Random() {
 }
 
 void EpollLoop::After(Duration delay, Task task) {
-  timers_.emplace(Now() + std::clamp<Duration>(delay, 0s, kLongestTimer), std::move(task));
+  AddTimer(delay, {std::nullopt, std::move(task)});
+}
+
+void EpollLoop::AfterIf(std::weak_ptr<const bool>&& urgent, Duration delay, Task task) {
+  AddTimer(delay, {std::move(urgent), std::move(task)});
+}
+
+void EpollLoop::AddTimer(Duration delay, Timer timer) {
+  timers_.emplace(Now() + std::clamp<Duration>(delay, 0s, kLongestTimer), std::move(timer));
+}
+
+void EpollLoop::DropEndedTimers() {
+  const auto has_ended = [](const Timer& timer) { return timer.urgent && timer.urgent->expired(); };
+  while (!timers_.empty() && has_ended(timers_.begin()->second)) timers_.extract(timers_.begin());
+}
+
+Duration EpollLoop::UntilUrgentTimer() const {
+  for (int passed = 0; const auto& [at, timer] : timers_) {
+    if (!timer.urgent || passed++ == kMostTimersPassed) return at - Now();
+    if (const auto urgent = timer.urgent->lock(); urgent && *urgent) return at - Now();
+  }
+  return Duration::max();
 }
 
 std::unique_ptr<Channel> EpollLoop::ConnectFrom(const std::string& own, const Address& address) {
@@ -108,6 +131,7 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::RunOnce(Duration limit) {
+  DropEndedTimers();
   SendNow();
   Poll(limit);
   ServeSockets();
@@ -141,7 +165,7 @@ void EpollLoop::FlushSoon(Watcher& watcher) {
 
 // Only takes notes: a callback could destroy a watcher that is further on in the same batch.
 void EpollLoop::Poll(Duration limit) {
-  if (!timers_.empty()) limit = std::min(limit, timers_.begin()->first - Now());
+  limit = std::min(limit, UntilUrgentTimer());
   const bool sleep = limit > 0s && to_serve_.empty() && mailbox_->AllowSleep();
   std::array<epoll_event, kEventsPerTurn> events;  // NOLINT(*-member-init): the kernel fills it
   const int count = sleep ? Await(events, std::min(limit, kLongestSleep)) : Collect(events, 0s);
@@ -193,7 +217,7 @@ void EpollLoop::RunTimers() {
   if (timers_.empty()) return;
   const Instant now = Now();
   while (!timers_.empty() && timers_.begin()->first < now && !Shortage::HasStruckThisThread()) {
-    timers_.extract(timers_.begin()).mapped()();
+    timers_.extract(timers_.begin()).mapped().task();
   }
 }
 

@@ -70,6 +70,7 @@ class EpollLoop final : public EventLoop {
   [[nodiscard]] Instant Now() const override { return std::chrono::steady_clock::now(); }
   std::uint64_t Random() override;
   void Post(Task task) override { mailbox_->Post(std::move(task)); }
+  using Loop::After;
   void After(Duration delay, Task task) override;
   std::unique_ptr<Channel> ConnectFrom(const std::string& own, const Address& address) override;
   const std::vector<OwnCard>& Cards() override;
@@ -108,6 +109,16 @@ class EpollLoop final : public EventLoop {
       boost::intrusive::list<Watcher, boost::intrusive::member_hook<Watcher, Watcher::Hook, kHook>,
                              boost::intrusive::constant_time_size<false>>;
 
+  struct Timer {
+    std::optional<std::weak_ptr<const bool>> urgent;  // See Guarded.
+    Task task;
+  };
+
+  void AfterIf(std::weak_ptr<const bool>&& urgent, Duration delay, Task task) override;
+  void AddTimer(Duration delay, Timer timer);
+  // Drops those of the first timers that would do nothing.
+  void DropEndedTimers();
+  [[nodiscard]] Duration UntilUrgentTimer() const;
   void Poll(Duration limit);
   // Both return how many events have come.
   int Await(std::span<epoll_event> events, Duration limit);
@@ -123,7 +134,7 @@ class EpollLoop final : public EventLoop {
   Pipe pipe_;
   Queue<&Watcher::to_serve_> to_serve_;
   Queue<&Watcher::to_flush_> to_flush_;
-  std::multimap<Instant, Task> timers_;
+  std::multimap<Instant, Timer> timers_;
   std::vector<Task> running_;
   bool stopped_ = false;
   bool stays_awake_ = false;

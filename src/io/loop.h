@@ -86,6 +86,17 @@ struct OwnCard;
 
 using Task = std::function<void()>;
 
+// A task that is tied to a Lifetime.
+template <class F>
+struct Guarded {
+  std::weak_ptr<const bool> urgent;  // It expires with the Lifetime.
+  F task;
+
+  void operator()(auto&&... args) {
+    if (!urgent.expired()) task(std::forward<decltype(args)>(args)...);
+  }
+};
+
 // One thread's work. Only Post may be called from other threads.
 class Loop {
  public:
@@ -96,6 +107,12 @@ class Loop {
   // Tasks run in the order posted, after the network events that are already due.
   virtual void Post(Task task) = 0;
   virtual void After(Duration delay, Task task) = 0;
+  // A sleeping loop is not woken for one whose Lifetime has ended, or is not urgent.
+  template <class F>
+  void After(Duration delay, Guarded<F> task) {
+    std::weak_ptr<const bool> urgent = task.urgent;
+    AfterIf(std::move(urgent), delay, std::move(task));
+  }
   // Frames may be sent at once. Failure to connect arrives as OnClosed, naming the address.
   std::unique_ptr<Channel> Connect(const Address& address) { return ConnectFrom({}, address); }
   // From that address of this host's. If it is empty, the kernel chooses.
@@ -108,6 +125,11 @@ class Loop {
   // process that cannot share memory is alone. `on_ring` is called when its own bell is rung.
   virtual std::unique_ptr<Neighbours> Meet(std::string_view name, std::size_t bytes,
                                            Task on_ring) = 0;
+
+ private:
+  virtual void AfterIf(std::weak_ptr<const bool>&& /*urgent*/, Duration delay, Task task) {
+    After(delay, std::move(task));
+  }
 };
 
 // Ties tasks to their owner: once this is destroyed, on the tasks' loop, they do nothing.
@@ -118,14 +140,14 @@ class Lifetime {
   Lifetime& operator=(const Lifetime&) = delete;
 
   template <class F>
-  [[nodiscard]] auto Guard(F task) const {
-    return [alive = std::weak_ptr(alive_), task = std::move(task)](auto&&... args) mutable {
-      if (!alive.expired()) task(std::forward<decltype(args)>(args)...);
-    };
+  [[nodiscard]] Guarded<F> Guard(F task) const {
+    return {urgent_, std::move(task)};
   }
+  // While it is not urgent, its timers may wait until the loop is awake for something else.
+  void SetUrgent(bool urgent) { *urgent_ = urgent; }
 
  private:
-  std::shared_ptr<const bool> alive_ = std::make_shared<const bool>(true);
+  std::shared_ptr<bool> urgent_ = std::make_shared<bool>(true);
 };
 
 }  // namespace sluice::io

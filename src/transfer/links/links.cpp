@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/periods.h"
@@ -40,6 +41,7 @@ struct Links::Peer {
   RecentPeak lull{};    // Silences that ended well.
   RecentPeak cut{};     // Silences that did not.
   std::optional<std::string> suspected_for{};
+  bool watched = false;
   bool probing = false;
   bool replied = false;  // since the last tick
   std::uint64_t replies = 0;
@@ -172,6 +174,7 @@ void Links::OnReply(NodeId node) {
   peers_[node]->replied = true;
   ++peers_[node]->replies;
   NoteLife(*peers_[node]);
+  if (!peers_[node]->link.busy()) ticks_.SetUrgent(AnyIsBusy());
 }
 
 // The long silence of a suspect or a slow node says nothing about the load on the rest.
@@ -196,6 +199,9 @@ Bond& Links::Use(NodeId node) {
     CloseSurplus();
     open_.push_back(peer.get());
   }
+  if (!peer->watched) watched_.push_back(peer.get());
+  peer->watched = true;
+  ticks_.SetUrgent(true);
   if (!ticking_) TickLater();
   return peer->link;
 }
@@ -214,19 +220,26 @@ void Links::CloseSurplus() {
   }
 }
 
+// The latest are the likeliest.
+bool Links::AnyIsBusy() const {
+  return std::ranges::any_of(std::views::reverse(watched_),
+                             [](const Peer* peer) { return peer->link.busy(); });
+}
+
 void Links::TickLater() {
   ticking_ = true;
   last_tick_ = loop_.Now();
-  loop_.After(kTickPeriod, lifetime_.Guard([this] { Tick(); }));
+  loop_.After(kTickPeriod, ticks_.Guard([this] { Tick(); }));
 }
 
 void Links::Tick() {
   // If this process was held up, replies may be waiting unread: that time is not the node's.
   const Duration elapsed = std::min(loop_.Now() - last_tick_, kTickPeriod);
-  for (Peer* peer : open_) Listen(*peer, elapsed);
+  for (Peer* peer : watched_) Listen(*peer, elapsed);
+  std::erase_if(watched_, [](Peer* peer) { return !(peer->watched = peer->link.busy()); });
 
   std::vector<Peer*> overdue;
-  for (Peer* peer : open_) {
+  for (Peer* peer : watched_) {
     if (peer->silence >= kLinkPatience && peer->silence >= PatienceWith(*peer))
       overdue.push_back(peer);
   }
@@ -236,7 +249,7 @@ void Links::Tick() {
   }
 
   ticking_ = false;
-  if (std::ranges::any_of(open_, [](const Peer* peer) { return peer->link.busy(); })) {
+  if (AnyIsBusy()) {
     TickLater();
   } else {
     CloseSurplus();

@@ -68,6 +68,7 @@ class Links final : Link::Observer {
 
   Bond& Use(NodeId node);
   void CloseSurplus();
+  [[nodiscard]] bool AnyIsBusy() const;
   void TickLater();
   void Tick();
   void Listen(Peer& peer, Duration elapsed);
@@ -83,10 +84,12 @@ class Links final : Link::Observer {
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.
+  std::vector<Peer*> watched_;                // Those that have been used since a tick found them idle.
   std::vector<NodeId> dark_racks_;
   std::uint64_t uses_ = 0;
   bool ticking_ = false;
   Instant last_tick_;
+  io::Lifetime ticks_;  // Urgent only while a node may owe an answer.
   io::Lifetime lifetime_;
 };
 

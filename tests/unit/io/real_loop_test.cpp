@@ -57,6 +57,24 @@ TEST_F(RealLoopTest, ALoopThatStaysAwakeSleepsOnceItIsIdle) {
   runner.join();
 }
 
+TEST(RealLoop, OnlyAnUrgentTimerEndsASleep) {
+  const auto loop = EventLoop::Create().value();
+  std::optional<Lifetime> ended(std::in_place);
+  Lifetime patient;
+  const Lifetime urgent;
+  patient.SetUrgent(false);
+  std::string ran;
+  loop->After(1ms, patient.Guard([&] { ran += "patient "; }));
+  loop->After(2ms, ended->Guard([&] { ran += "ended "; }));
+  const Instant began = loop->Now();
+  loop->After(30ms, urgent.Guard([&] { ran += "urgent"; }));
+  ended.reset();
+  loop->RunOnce(1min);
+  EXPECT_GE(loop->Now() - began, 30ms);
+  while (!ran.ends_with("urgent")) loop->RunOnce(1min);
+  EXPECT_EQ(ran, "patient urgent");
+}
+
 TEST_F(RealLoopTest, PostAndStopWakeASleepingLoop) {
   std::thread runner([&] { loop_->Run(); });
   for (int round = 0; round < 1000; ++round) {
