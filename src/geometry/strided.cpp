@@ -106,13 +106,32 @@ std::int64_t Along(const StridedAxis& axis, std::uint64_t index) {
   return Along(LineOf(axis, 0, axis.count), index);
 }
 
+// Picks in no order, as of a mesh's cells, miss the caches one by one. If they will touch most lines
+// of a stretch that fits there, it is quicker to fetch that from end to end. A sample shows where it
+// lies. Returns its offset and length, in bytes.
+std::pair<std::int64_t, std::uint64_t> StretchToFetch(Line line) {
+  constexpr std::size_t kSampled = 64;
+  constexpr std::uint64_t kMostStretchBytes = 512 * kKiB;
+  if (line.count < 4 * kSampled) return {};
+  const std::span sample(line.picks, kSampled);
+  if (std::ranges::is_sorted(sample)) return {};
+  const auto [lowest, highest] = std::ranges::minmax(sample);
+  const auto [first, last] = std::minmax(
+      {(lowest - line.picks[0]) * line.stride, (highest - line.picks[0]) * line.stride});
+  const auto bytes = static_cast<std::uint64_t>(last - first);
+  if (bytes > std::min(kMostStretchBytes, line.count * kCacheLineBytes)) return {};
+  return {first, bytes};
+}
+
 // Whole runs at the picks of each row.
 template <class Way, class Run>
 void MovePicks(Run run, typename Way::Spread* strided, Line rows, Line columns,
                typename Way::Packed* packed) {
   const std::int64_t origin = columns.picks[0];
+  const auto [stretch_at, stretch_bytes] = StretchToFetch(columns);
   for (std::uint64_t row = 0; row < rows.count; ++row) {
     auto* strided_row = strided + Along(rows, row);
+    Cached::Prefetch(strided_row + stretch_at, stretch_bytes);
 #pragma GCC unroll 4
     for (const std::int64_t pick : std::span(columns.picks, columns.count)) {
       Way::Move(strided_row + (pick - origin) * columns.stride, packed, run);
