@@ -106,9 +106,9 @@ std::int64_t Along(const StridedAxis& axis, std::uint64_t index) {
   return Along(LineOf(axis, 0, axis.count), index);
 }
 
-// Picks in no order, as of a mesh's cells, miss the caches one by one. If they will touch most lines
-// of a stretch that fits there, it is quicker to fetch that from end to end. A sample shows where it
-// lies. Returns its offset and length, in bytes.
+// Picks in no order, as of a mesh's cells, miss the caches one by one. If they will touch most
+// lines of a stretch that fits there, it is quicker to fetch that from end to end. A sample shows
+// where it lies. Returns its offset and length, in bytes.
 std::pair<std::int64_t, std::uint64_t> StretchToFetch(Line line) {
   constexpr std::size_t kSampled = 64;
   constexpr std::uint64_t kMostStretchBytes = 512 * kKiB;

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "io/descriptor.h"
+#include "io/huge_pages.h"
 #include "io/ownership.h"
 
 namespace sluice::io {
@@ -23,7 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kOwnerFile = 0600;
 constexpr mode_t kOwnerFolder = 0700;
-constexpr std::size_t kHugePageBytes = 2 * kMiB;
 
 tl::unexpected<Error> Cannot(std::string_view verb, const fs::path& path, int error = errno) {
   return Fail(Code::kSystem, "cannot {} {}: {}", verb, path.string(), ErrnoText(error));
@@ -367,15 +367,12 @@ class RealMapping final : public MappedFile {
     return error;
   }
 
-  // Huge pages are quicker to allocate, to copy into, to lend and to unmap. A memory file system
-  // gives them for this advice even where it otherwise never does, to each stretch that has a page
-  // already. Asking while the rest is still holes spares it a copy. It is only advice.
+  // Huge pages are quicker to allocate, to copy into, to lend and to unmap.
   void AskForHugePages(std::uint64_t first, std::uint64_t end) const {
-    constexpr int kCollapse = 25;  // MADV_COLLAPSE, from Linux 6.1, which glibc 2.36 lacks.
     for (std::uint64_t at = first; at < end; at += kHugePageBytes) {
       posix_fallocate(descriptor(), static_cast<off_t>(at), 1);
     }
-    if (first < end) madvise(bytes().data() + first, end - first, kCollapse);
+    if (first < end) MakeHuge(bytes().subspan(first, end - first));
   }
 
   // It is only advice.

@@ -27,6 +27,8 @@ class ScratchPool::Shared : public std::enable_shared_from_this<Shared> {
     Grant(std::move(lock));
   }
 
+  std::uint64_t Bytes() const { return memory_.bytes().size(); }
+
   bool HasWaiters() const {
     const std::scoped_lock lock(mutex_);
     return !waiters_.empty();
@@ -112,6 +114,7 @@ void ScratchPool::Take(std::uint64_t bytes, Granted granted) {
   shared_->Take(bytes, std::move(granted));
 }
 bool ScratchPool::HasWaiters() const { return shared_->HasWaiters(); }
+std::uint64_t ScratchPool::bytes() const { return shared_->Bytes(); }
 std::uint64_t ScratchPool::free_bytes() const { return shared_->FreeBytes(); }
 
 }  // namespace sluice::io

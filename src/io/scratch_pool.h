@@ -26,6 +26,7 @@ class ScratchPool {
   [[nodiscard]] Lease TryTake(std::uint64_t bytes);
   void Take(std::uint64_t bytes, Granted granted);
   [[nodiscard]] bool HasWaiters() const;
+  [[nodiscard]] std::uint64_t bytes() const;
   [[nodiscard]] std::uint64_t free_bytes() const;
 
  private:

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "io/file_size_limit.h"
+#include "io/huge_pages.h"
 
 namespace sluice::io {
 namespace {
@@ -18,6 +19,18 @@ struct Entry {
 // A list grows only when processes race, or all of its users were killed.
 using List = std::array<Entry, 1024>;
 
+// A huge page is mapped as one only at an aligned address. Another thread may take the one found.
+void* AttachAligned(int id, std::size_t bytes) {
+  const std::size_t room = bytes + kHugePageBytes;
+  void* const hole = mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (hole == MAP_FAILED) return shmat(id, nullptr, 0);
+  munmap(hole, room);
+  const auto address = reinterpret_cast<std::uintptr_t>(hole);
+  void* const at =
+      shmat(id, static_cast<std::byte*>(hole) + (RoundUp(address, kHugePageBytes) - address), 0);
+  return at != MAP_FAILED ? at : shmat(id, nullptr, 0);
+}
+
 // Null unless it is this user's, and has that size.
 SharedSegment Attach(int id, std::size_t bytes) {
   const auto is_ours = [&] {
@@ -26,8 +39,8 @@ SharedSegment Attach(int id, std::size_t bytes) {
            info.shm_segsz == bytes;
   };
   if (!is_ours()) return nullptr;
-  void* const at = shmat(id, nullptr, 0);
-  if (reinterpret_cast<std::intptr_t>(at) == -1) return nullptr;
+  void* const at = AttachAligned(id, bytes);
+  if (at == MAP_FAILED) return nullptr;
   // Its number stands for this very segment only once it is attached.
   if (is_ours()) return {static_cast<std::byte*>(at), {bytes}};
   shmdt(at);

@@ -209,7 +209,7 @@ class CombinedGets::Get final : public Transfer {
     if (orders.empty() && trip->wants.size() == wants_.size()) return own_;
     for (const Want* want : trip->wants) orders.push_back(OrderOf(*own_, want->share));
 
-    GetJob job = trip->merged.emplace(std::move(orders)).TakeJob();
+    GetJob job = trip->merged.emplace(std::move(orders), context_.scratch).TakeJob();
     job.on_absent = own_->on_absent;
     job.whereabouts = own_->whereabouts;
     job.errand = own_->errand;

@@ -80,7 +80,7 @@ struct MergedOrders::Range {
   std::uint64_t at = 0;
 };
 
-MergedOrders::MergedOrders(std::vector<Order> orders) {
+MergedOrders::MergedOrders(std::vector<Order> orders, GrowingScratch& pool) {
   struct Wanted {
     std::uint64_t offset = 0;
     std::size_t piece = 0;
@@ -122,8 +122,8 @@ MergedOrders::MergedOrders(std::vector<Order> orders) {
       pieces_[piece].at = range->at + offset - range->offset;
     }
   }
-  image_.emplace(image_bytes_);
-  for (GetJob::Part& part : job_.parts) part.base = image_->bytes().data();
+  image_ = pool.Take(image_bytes_);
+  for (GetJob::Part& part : job_.parts) part.base = image_.bytes.data();
 }
 
 // Ranges of one length share a part, which a request names in a few bytes for each. Unless they are
@@ -183,7 +183,7 @@ std::uint64_t MergedOrders::BytesOf(std::size_t order) const {
 }
 
 void MergedOrders::Gather(std::size_t order, ByteSpan into) const {
-  const ByteView image = image_.value().bytes();
+  const ByteView image = image_.bytes;
   auto next = into.begin();
   for (const auto& [at, bytes] : PiecesOf(order)) {
     next = std::ranges::copy(image.subspan(at, bytes), next).out;

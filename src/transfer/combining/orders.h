@@ -1,8 +1,8 @@
 // Gets in a form that another process can carry out, and several of them as one.
 #pragma once
 
-#include "io/aligned_buffer.h"
 #include "transfer/jobs/transfer.h"
+#include "transfer/memory/growing_scratch.h"
 
 namespace sluice::transfer {
 
@@ -48,7 +48,7 @@ void Deliver(ByteView bytes, const Share& share);
 class MergedOrders {
  public:
   // They are of one generation.
-  explicit MergedOrders(std::vector<Order> orders);
+  MergedOrders(std::vector<Order> orders, GrowingScratch& pool);
 
   // It fills this object's memory.
   [[nodiscard]] GetJob TakeJob() { return std::move(job_); }
@@ -71,7 +71,7 @@ class MergedOrders {
   std::vector<Piece> pieces_;        // One for each run.
   std::vector<std::size_t> firsts_;  // Each order's first piece, and then their number.
   std::uint64_t image_bytes_ = 0;
-  std::optional<io::AlignedBuffer> image_;
+  Scratch image_;
 };
 
 }  // namespace sluice::transfer

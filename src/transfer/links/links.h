@@ -84,7 +84,7 @@ class Links final : Link::Observer {
   ClusterMap map_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By NodeId; null until first used.
   std::vector<Peer*> open_;                   // Those that may have a connection.
-  std::vector<Peer*> watched_;                // Those that have been used since a tick found them idle.
+  std::vector<Peer*> watched_;  // Those that have been used since a tick found them idle.
   std::vector<NodeId> dark_racks_;
   std::uint64_t uses_ = 0;
   bool ticking_ = false;

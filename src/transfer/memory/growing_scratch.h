@@ -3,6 +3,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "io/loop.h"
 #include "io/scratch_pool.h"
@@ -15,8 +16,9 @@ struct Scratch {
   std::shared_ptr<const void> owner;
 };
 
-// Adds pools as they are needed, and when unused soon holds none. Flow control, and not this,
-// limits how much is on loan.
+// Adds pools as they are needed, and when unused soon holds none. But if they are then needed
+// again, as in each of a model's steps, it keeps a few for minutes, since fresh pages cost more
+// than a small put's copies do. Flow control, and not this, limits how much is on loan.
 class GrowingScratch {
  public:
   explicit GrowingScratch(io::Loop& loop) : loop_(&loop) {}
@@ -27,13 +29,15 @@ class GrowingScratch {
   [[nodiscard]] std::size_t idle_bytes() const;
 
  private:
+  [[nodiscard]] std::size_t LastingPools() const;
   void TrimLater();
 
   io::Loop* loop_ = nullptr;
   std::list<io::ScratchPool> pools_;  // The oldest, and so the warmest, first.
   bool used_ = false;
-  bool trim_due_ = false;
-  io::Lifetime lifetime_;
+  bool recurs_ = false;  // The pools, if any, have been needed after earlier ones were given up.
+  bool trim_is_late_ = false;
+  std::optional<io::Lifetime> trim_;
 };
 
 }  // namespace sluice::transfer

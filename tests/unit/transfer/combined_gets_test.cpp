@@ -395,7 +395,8 @@ TEST(CombinedGets, MergedOrdersGiveEachItsBytesHoweverTheyOverlap) {
         std::ranges::copy(all.subspan(offset, size), std::back_inserter(own));
       }
     }
-    MergedOrders merged(orders);
+    GrowingScratch pool;
+    MergedOrders merged(orders, pool);
     ASSERT_TRUE(rig.Get(merged.TakeJob()));
     for (std::size_t order = 0; order < orders.size(); ++order) {
       Bytes got(merged.BytesOf(order));

@@ -30,5 +30,23 @@ TEST(GrowingScratch, KeepsLittleAndSoonNothing) {
   EXPECT_EQ(pool.idle_bytes(), 0);
 }
 
+TEST(GrowingScratch, KeepsSomeBetweenStepsOnceTheyRecur) {
+  sim::World world(1);
+  GrowingScratch pool(world.Spawn("a").loop());
+  const auto step = [&](std::size_t mebibytes) {
+    std::vector<Scratch> loans(mebibytes);
+    for (Scratch& loan : loans) loan = pool.Take(kMiB);
+    loans.clear();
+    world.RunFor(1min);
+    return pool.idle_bytes();
+  };
+  EXPECT_EQ(step(1), 0);
+  EXPECT_EQ(step(1), kMiB);
+  EXPECT_EQ(step(20), 4 * kMiB);
+  for (int minute = 0; minute < 30; ++minute) EXPECT_EQ(step(1), 4 * kMiB);
+  world.RunFor(20min);
+  EXPECT_EQ(pool.idle_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace sluice::transfer
