@@ -4,7 +4,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Line::Memory, or in any request.
-constexpr int kLineVersion = 3;
+constexpr int kLineVersion = 4;
 constexpr std::size_t kSlots = 2048;
 // An owner that waits shows life this often. Nobody takes its request once it has not for so long,
 // and anybody may take its slot.
@@ -44,7 +44,7 @@ struct alignas(kCacheLineBytes) Line::Slot {
   [[nodiscard]] bool Lapsed(Instant now) const { return !io::Within(kTicketLapse, alive_at, now); }
 };
 
-// The rings follow.
+// It follows the rings, so that those begin with a huge page.
 struct Line::Memory {
   std::atomic<std::uint64_t> requests_written;
   std::atomic<std::uint64_t> replies_written;
@@ -56,10 +56,10 @@ Line::Line(io::Loop& loop, std::string_view name, Sizes sizes)
       neighbours_(loop.Meet(
           fmt::format("{}-{}-{}-{}", name, kLineVersion, sizes.request_bytes, sizes.reply_bytes),
           sizeof(Memory) + sizes.request_bytes + sizes.reply_bytes, [this] { OnRing(); })),
-      memory_(*reinterpret_cast<Memory*>(neighbours_->memory().data())),
+      memory_(*reinterpret_cast<Memory*>(neighbours_->memory().last(sizeof(Memory)).data())),
       requests_(memory_.requests_written,
-                neighbours_->memory().subspan(sizeof(Memory), sizes.request_bytes)),
-      replies_(memory_.replies_written, neighbours_->memory().last(sizes.reply_bytes)) {}
+                neighbours_->memory().subspan(sizes.reply_bytes, sizes.request_bytes)),
+      replies_(memory_.replies_written, neighbours_->memory().first(sizes.reply_bytes)) {}
 
 std::unique_ptr<Line::Ticket> Line::Offer(Terms terms, const std::function<Bytes()>& make_request,
                                           Ticket::Listener listener) {

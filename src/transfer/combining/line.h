@@ -23,7 +23,8 @@ class Line {
   struct Slot;
 
  public:
-  // Of the rings. Requests lie there for as long as they wait, and replies only for a moment.
+  // Of the rings, in whole cache lines. Requests lie there for as long as they wait, and replies
+  // only for a moment.
   struct Sizes {
     std::size_t request_bytes = 0;
     std::size_t reply_bytes = 0;
