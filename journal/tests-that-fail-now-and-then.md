@@ -184,7 +184,33 @@ Two runs of the release candidate, at loads of 100 to 200, failed three more:
 ## In 0.7.0
 
 `library_drain_blocks_founding` failed once in six runs, at a load of 120. The founders still named the drained node as one that might have the ledger. By reading, the drain had marked that
-node's note before the node had written it, so the test now waits for the note, as it does for the founders'. The race is still in the product. It costs a sentence in the status, and the same consent goes on.
+node's note before the node had written it, so the test was made to wait for the note. It still failed with slow disks, and [the product is now mended](bugs/drain_outruns_the_nodes_note.md).
 
 `relaunched_stage_deadlocks_behind_waiting_step` once found a rank's output empty, and passed eight times after. By reading, the lab had read the rank's first line through a buffer, which took the refusal with it, and
 `communicate` with a timeout reads past that buffer. A rank's pipes now have none.
+
+### After two failures in 8,900
+
+| Round of the bugs' tests | Runs | Failed by chance |
+|---|---|---|
+| The new ones, at a load of 100 to 400 | 427 | 0 |
+| Those of open bugs, four times, with every thread held for up to 0.3 s | 208 | 8 |
+| All, with clients held for up to 0.7 s and each sync for up to 60 ms | 1,813 | 6 |
+
+So load alone finds almost nothing, as before. Holding the nodes too mostly finds narrow stripes, which a real machine seldom causes, since each node has a session of its own.
+`STALL_NO_NODES` holds only what really starves in CI. Printing the two sides of each ratio found more than another round would have.
+
+| Failure, or near miss | Cause | Whose fault |
+|---|---|---|
+| One node of three did not refuse a new run | [A lone restart passed for a good stop](bugs/lone_restart_passes_for_a_good_stop.md) | The product's |
+| An idle leader took 0.07 of a core, where 0.08 was allowed | [It passed over a backlog that had not changed](bugs/idle_leader_walks_the_backlog.md). The other three ratios had a factor of two or more to spare | The product's |
+| `each_reopening_rewrites_all_notes` once took over 240 s | Probably no hang. Its ranks yield while they wait, and each yield gives a whole turn to a busy program of the same session. Beside two such, 100 records took 6.7 s, 27.7 s if the ranks spun, and 3.0 s in a session of their own, which they now have | The test's |
+| Open MPI launches clashed | They name their files in `$TMPDIR` by a pid, which every namespace has. The lab, the bindings' harness and the history's legs now each give one of their own | The harness's |
+| `moved_files_are_called_lost` and `repeat_waits_for_repair_of_other_step` passed, though their bugs are open | The step had left out a node that was shunned. One now moves all nodes' files, and the other puts until a step is on all three | The tests' |
+| `fourth_vote_exposes_one_site` passed, in two runs of six | The bug is a state that lasts a moment, so it is marked `by_chance` | The test's |
+| `rewind_after_salvage` was told of no loss | Its full disk had stopped two copies of the ledger, and the third went on. `FullDisk.fill` had waited for one call to time out, and now waits until every voter says that it cannot write | The harness's |
+| By reading: a test stopped a conversion when it saw its draft, and three took a leader from a status that need have none | A preloaded `open` now stops it there, and `leader()` waits | The tests' |
+| `follower_calls_sound_archive_damaged` ran out of 600 s with slow syncs | It was in its ninth round of twelve, each with thousands of syncs. It takes 60 to 100 s otherwise | Unchanged |
+| `queued_gets_overrun_their_timeout` had 8 of 600 gets left after 90 s, with clients held and a load of 400 | A timeout leaves out the client's own stalls | Taken for the load's, and unchanged |
+
+A session for every test would shield all clients from the compilers. I did not try it: it would take that time from the sanitizers' tests, and Ctrl-C would no longer reach a test.

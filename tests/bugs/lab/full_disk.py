@@ -20,9 +20,17 @@ class FullDisk:
         return cluster
 
     def fill(self, cluster: Nodes) -> None:
+        """Until no voter's copy grows. An append may still fit in a file's last block."""
         fill_up(self._folder)
-        # An append may still fit in a file's last block.
-        wait_until(lambda: cluster.sluice("rewind", "other", 0, "--wait", 1).code, "full folders")
+        voters = [node["id"] for node in cluster.status()["nodes"] if node["voter"]]
+        assert voters
+
+        def all_are_full() -> bool:
+            cluster.sluice("rewind", "other", 0, "--wait", "200ms", quiet=True)
+            logs = [cluster.log_file(node).read_text() for node in voters]
+            return all("cannot keep the ledger on disk" in log for log in logs)
+
+        wait_until(all_are_full, "full folders")
 
     def make_room(self) -> None:
         (self._folder / "ballast").unlink(missing_ok=True)
