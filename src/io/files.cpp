@@ -375,12 +375,6 @@ class RealMapping final : public MappedFile {
     if (first < end) MakeHuge(bytes().subspan(first, end - first));
   }
 
-  // It is only advice.
-  static void PageIn(ByteSpan part) {
-    constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ, from Linux 5.14.
-    madvise(part.data(), part.size(), kPopulateRead);
-  }
-
   std::uint64_t left_free_ = 0;
   Descriptor file_;
   Descriptor locked_;

@@ -9,14 +9,17 @@
 #include <filesystem>
 
 #include "io/doorbell.h"
+#include "io/huge_pages.h"
 #include "io/shared_segment.h"
 #include "io/thread_states.h"
+#include "io/threads.h"
 
 namespace sluice::io {
 namespace {
 
 constexpr const char* kFolder = "/dev/shm";
 constexpr int kMostTries = 100;
+constexpr std::uint64_t kMuchUseBytes = 4 * kMiB;
 
 std::string Prefix() { return fmt::format(".sluice-flow-{}-", geteuid()); }
 
@@ -79,11 +82,18 @@ class HostNeighbours final : public Neighbours, private Watcher {
   HostNeighbours& operator=(const HostNeighbours&) = delete;
   ~HostNeighbours() override {
     loop_.Unwatch(bell_.socket());
+    enlarger_.Join();
     if (!shared_) munmap(memory_.data(), memory_.size());
     if (file_) RemoveIfUnused(file_, path_);
   }
 
   ByteSpan memory() override { return memory_; }
+  // On a thread of its own, since neighbours may be waiting for this one.
+  void NoteTaken(std::uint64_t start, std::uint64_t bytes) override {
+    if (!shared_ || start > kMuchUseBytes || bytes <= kMuchUseBytes - start) return;
+    auto started = io::Thread::Start([memory = memory_] { FillWithHugePages(memory); });
+    if (started) enlarger_ = std::move(*started);
+  }
   [[nodiscard]] Bell own_bell() const override { return bell_.name(); }
   void Ring(Bell bell) override { bell_.Ring(bell); }
   [[nodiscard]] Thread own_thread() const override { return OwnThread(); }
@@ -105,6 +115,7 @@ class HostNeighbours final : public Neighbours, private Watcher {
   Descriptor file_;
   SharedSegment shared_;
   ByteSpan memory_;
+  io::Thread enlarger_;
 };
 
 }  // namespace

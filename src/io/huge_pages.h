@@ -7,13 +7,14 @@ namespace sluice::io {
 
 inline constexpr std::size_t kHugePageBytes = 2 * kMiB;
 
-// Only advice. It works on each aligned stretch that has a page already, and copies those that it
-// has, so it is best given while the rest is still holes.
-void MakeHuge(ByteSpan memory);
+// Only advice, for memory that begins with a huge page. It works on each stretch that has a page
+// already, and copies those that it has, so it is best given while the rest is still holes. It may
+// sleep for milliseconds. False if any stretch was in use just then.
+bool MakeHuge(ByteSpan memory);
+// Likewise, for all stretches of memory that others may be using. No byte changes.
+void FillWithHugePages(ByteSpan memory);
 
-// For a ring that a host's processes fill in turn. Each would fault on each small page, which costs
-// it several times the copy. So whoever is the first to take `bytes` from `start` on, counted in
-// all that was ever taken, asks for the huge pages that begin there.
-void MakeHugeOnFirstLap(ByteSpan ring, std::uint64_t start, std::uint64_t bytes);
+// Only advice.
+void PageIn(ByteSpan memory);
 
 }  // namespace sluice::io

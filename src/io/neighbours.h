@@ -16,6 +16,10 @@ class Neighbours {
   virtual ~Neighbours() = default;
   // The same bytes for them all, aligned to a cache line, and zeros at first.
   [[nodiscard]] virtual ByteSpan memory() = 0;
+  // For memory that is mostly a ring: this process has taken `bytes` from `start` on, counted in
+  // all that was ever taken. Each process faults on each small page that it touches, which costs it
+  // several times the copy. So a ring that gets much use is given huge ones.
+  virtual void NoteTaken(std::uint64_t /*start*/, std::uint64_t /*bytes*/) {}
   [[nodiscard]] virtual Bell own_bell() const = 0;
   // Never blocks. Rings may merge, or be lost.
   virtual void Ring(Bell bell) = 0;

@@ -233,6 +233,7 @@ bool Line::Fare::Renew() {
 void Line::Fare::Answer(ByteView reply) {
   if (reply.size() > line_.replies_.size() || !Renew()) return;
   const ParcelRing::Place place = line_.replies_.Write(id_ + kAnswered, reply);
+  line_.neighbours_->NoteTaken(place.start, RoundUp(place.bytes, kCacheLineBytes));
   if (!Renew()) return;
   slot_.reply.Store(place);
   const io::Neighbours::Bell bell = slot_.bell;

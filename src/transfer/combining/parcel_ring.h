@@ -10,7 +10,6 @@
 #include <atomic>
 
 #include "base/checksum.h"
-#include "io/huge_pages.h"
 
 namespace sluice::transfer {
 
@@ -43,9 +42,7 @@ class ParcelRing {
 
   // No two parcels have one label. The bytes are the caller's own, and fit the ring.
   [[nodiscard]] Place Write(std::uint64_t label, ByteView bytes) {
-    const std::uint64_t room = RoundUp(bytes.size(), kCacheLineBytes);
-    const std::uint64_t start = written_.fetch_add(room);
-    io::MakeHugeOnFirstLap(ring_, start, room);
+    const std::uint64_t start = written_.fetch_add(RoundUp(bytes.size(), kCacheLineBytes));
     const auto [first, second] = SpansOf(start, bytes.size());
     std::ranges::copy(bytes.first(first.size()), first.begin());
     std::ranges::copy(bytes.last(second.size()), second.begin());

@@ -67,6 +67,20 @@ TEST_F(NeighboursTest, ThoseOfOneNameShareMemory) {
   EXPECT_EQ(stranger->memory()[7], std::byte{0});
 }
 
+TEST_F(NeighboursTest, AMuchUsedRingKeepsItsBytes) {
+  constexpr std::size_t kBytes = 8 * kMiB + 100;
+  auto writer = loop_->Meet(name_, kBytes, [] {});
+  const auto reader = loop_->Meet(name_, kBytes, [] {});
+  constexpr std::size_t kParcelBytes = 100'000;
+  Bytes expected(kBytes);
+  for (std::size_t at = 0; at + kParcelBytes <= kBytes; at += kParcelBytes) {
+    writer->NoteTaken(at, kParcelBytes);
+    expected[at] = writer->memory()[at] = std::byte{1};
+  }
+  writer.reset();
+  EXPECT_TRUE(std::ranges::equal(reader->memory(), expected));
+}
+
 TEST_F(NeighboursTest, ABellReachesItsOwnerAndNeverBlocks) {
   const auto first = Meet();
   const auto second = Meet();
