@@ -7,9 +7,8 @@ Release 0.6.0 took the second.
 
 **Cause.** Digits now count as dates, so the first outranks the second, and periods cannot be counted in it.
 
-**Fix.** **Open.** To prefer the second as the clock would average the digits as numbers again. The archive needs a time for periods that may differ
-from the one that it decodes.
+**Fix.** The clock is chosen among the times that count from a date, if the likeliest only spells one. We had feared that the digits would then be averaged as numbers, but each series decodes its own, whatever the clock is.
 
-**Test.** `test_digits_hide_the_time_that_counts`, which is expected to fail.
+**Test.** `test_digits_hide_the_time_that_counts`.
 
 **Cost.** None.

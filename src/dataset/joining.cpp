@@ -18,9 +18,10 @@ tl::unexpected<Error> Refusal(const Sources& sources, Code code, std::string_vie
 }
 
 // Fails wherever `sluice archive` would take rows back, or stop. See archive/series/ruling.h.
-Status CheckRowsStand(const Sources& sources, const ArchivedRows& archive, const Client& client,
-                      Timeout timeout, const wire::StreamImage& image) {
-  if (archive.rows.empty()) return {};
+// Gives the step before which the archive knows that the stream has lost nothing.
+Result<Step> CheckRowsStand(const Sources& sources, const ArchivedRows& archive,
+                            const Client& client, Timeout timeout, const wire::StreamImage& image) {
+  if (archive.rows.empty()) return 0;
   const client::ArchiveCalls calls(client);
   const Result<core::Life> life = calls.LifeOf(sources.stream, timeout);
   if (!life) return Fail(life.error());
@@ -57,7 +58,8 @@ Status CheckRowsStand(const Sources& sources, const ArchivedRows& archive, const
       first = std::min(first, step.step);
     }
   }
-  if (earlier == 0 || first > archive.rows[earlier - 1].step) return {};
+  if (earlier == 0 || first > archive.rows[earlier - 1].step)
+    return is_same ? noted("spared_before") : 0;
   return Refusal(sources, Code::kConflict,
                  fmt::format("a model has put step {}, and they differ from there on, since the "
                              "archive has another run's or job's steps. If the model was meant to "
@@ -127,8 +129,11 @@ Status Join(const Sources& sources, const ArchivedRows& archive, const Client& c
     return refuse(Code::kConflict, "it is that of stream " + Quoted(archive.shown.stream));
   if (!archive.shown.takes_all || archive.has_missed)
     return refuse(Code::kConflict, "it does not have every step unreduced, so open each by itself");
-  if (Status stand = CheckRowsStand(sources, archive, client, timeout, listing.image); !stand)
-    return stand;
+  const Result<Step> spared = CheckRowsStand(sources, archive, client, timeout, listing.image);
+  if (!spared) return Fail(spared.error());
+  for (wire::LostSteps& lost : listing.image.losses) {
+    if (!lost.is_sure) lost.first = std::max(lost.first, *spared);
+  }
   const client::ArchiveCalls calls(client);
   const Step end = archive.rows.empty() ? 0 : archive.rows.back().step + 1;
   for (const OpenStep& step : listing.steps) {

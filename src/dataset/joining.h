@@ -16,8 +16,8 @@ struct Listing {
 [[nodiscard]] Result<Listing> List(const Sources& sources, const Client& client,
                                    const LiveRows& live, Timeout timeout);
 
-// Drops the steps that the archive has, which must have been loaded after they were listed. Fails
-// unless the two together have every step, and agree.
+// Drops the steps that the archive has, which must have been loaded after they were listed, and the
+// doubts that it settles. Fails unless the two together have every step, and agree.
 [[nodiscard]] Status Join(const Sources& sources, const ArchivedRows& archive, const Client& client,
                           Timeout timeout, Listing& listing);
 

@@ -61,7 +61,8 @@ std::string_view DifferenceOf(const ArraySpec& before, const ArraySpec& now) {
   if (now.dims != before.dims) return "axes' names";
   if (now.units != before.units) return "units";
   if (now.keep_bits != before.keep_bits) return "keep_bits";
-  if (now.fill != before.fill) return "fill value";
+  // That of text is NUL, whether or not its declaration says so.
+  if (now.fill != before.fill && now.dtype != DType::kText) return "fill value";
   if (before.fixed && !now.fixed) return "being fixed";
   for (const char* name : packing::kDecodingAttributes) {
     const Attribute* const was = FindAttribute(before.attributes, name);

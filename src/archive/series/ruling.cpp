@@ -54,11 +54,15 @@ class Court {
   // This and the next give the attempt after which the stream's rewinds are new to the log.
   core::Attempt SeenInOwnStream() {
     ruling_.is_settled = true;
+    if (source_.stream.era != view_.identity.era) {
+      const bool has_own_rows = std::max(source_.unproven, source_.restored) < standing_;
+      source_.spared_before = has_own_rows ? LastStanding() + 1 : 0;
+    }
     return source_.knows_every_rewind ? source_.attempt : Heard();
   }
 
   core::Attempt EnterStream() {
-    source_.accepted_before = 0;
+    source_.accepted_before = source_.spared_before = 0;
     const std::optional<core::Attempt> left_in = LeaveStream();
     source_.unproven = standing_;
     source_.export_void_from = kNoStep;
@@ -123,6 +127,7 @@ class Court {
     if (seen >= view_.record.epochs.attempt) return;
     const Step first = core::FirstDiscardedSince(view_.record, seen);
     source_.agrees_to = std::min(source_.agrees_to, first);
+    source_.spared_before = std::min(source_.spared_before, first);
     source_.accepted_before = std::min(source_.accepted_before, first);
   }
 
@@ -234,6 +239,7 @@ class Court {
       stay.end = std::min(stay.end, standing_);
     }
     source_.accepted_before = std::min(source_.accepted_before, first);
+    source_.spared_before = std::min(source_.spared_before, first);
     source_.missed.erase(source_.missed.lower_bound(first), source_.missed.end());
     for (Step& last : std::views::values(source_.missed)) last = std::min(last, first - 1);
     for (Step& void_from : std::views::values(source_.exports)) {

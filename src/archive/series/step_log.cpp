@@ -75,6 +75,7 @@ Status StepLog::Load() {
     source_.missed = json.value("missed", decltype(Source::missed){});
     source_.is_named_by_model = json.value("is_named_by_model", false);
     source_.accepted_before = json.value("accepted_before", Step{});
+    source_.spared_before = json.value("spared_before", Step{});
     unsummed_ = json.value("unsummed_periods", decltype(unsummed_){});
     for (const Step step : json.value("unsummed", std::set<Step>())) unsummed_.try_emplace(step);
     masked_ = json.value("masked", std::set<std::uint64_t>());
@@ -246,6 +247,7 @@ Status StepLog::Commit(std::uint64_t rows) {
                                {"missed", source_.missed},
                                {"is_named_by_model", source_.is_named_by_model},
                                {"accepted_before", source_.accepted_before},
+                               {"spared_before", source_.spared_before},
                                {"unsummed_periods", unsummed_},
                                {"masked", masked_}});
 }

@@ -96,6 +96,8 @@ class StepLog {
     std::map<Step, Step> missed{};   // From each of these, it lacks such steps up to that one.
     bool is_named_by_model = false;  // So a step that does not name its group is not meant for it.
     Step accepted_before = 0;        // A gap that no row follows yet is found again by each run.
+    // It had all that was put before this step when the stream's era began, so none was lost.
+    Step spared_before = 0;
 
     bool operator==(const Source&) const = default;
   };

@@ -27,6 +27,17 @@ bool HoldsNumbers(const ArraySpec& array, std::uint64_t count) {
          array.dtype != DType::kText;
 }
 
+const ArraySpec* DatedTimeAmong(Arrays all, std::string_view axis) {
+  const ArraySpec* time = dataset::TimeAmong(all, axis);
+  if (time != nullptr && !dataset::HasDates(*time)) time = dataset::TimeAmong(all, "");
+  return time != nullptr && dataset::HasDates(*time) ? time : nullptr;
+}
+
+// Periods cannot be counted in such digits.
+bool SpellsDates(const ArraySpec& array) {
+  return dataset::HasDates(array) && !boost::icontains(TextAttribute(array, "units"), " since ");
+}
+
 }  // namespace
 
 std::string TimeUnitsOf(const ArraySpec& array, Arrays all) {
@@ -56,9 +67,14 @@ std::optional<long double> NumberIn(const ArraySpec& array, ByteView element) {
 }
 
 std::optional<Clock> Clock::Among(Arrays all, std::string_view axis) {
-  const ArraySpec* time = dataset::TimeAmong(all, axis);
-  if (time != nullptr && !dataset::HasDates(*time)) time = dataset::TimeAmong(all, "");
-  if (time == nullptr || !dataset::HasDates(*time)) return std::nullopt;
+  const ArraySpec* time = DatedTimeAmong(all, axis);
+  if (time == nullptr) return std::nullopt;
+  if (SpellsDates(*time)) {
+    std::vector<ArraySpec> others;
+    std::ranges::remove_copy_if(all, std::back_inserter(others), SpellsDates);
+    if (const ArraySpec* const other = DatedTimeAmong(others, axis))
+      time = &*std::ranges::find(all, other->name, &ArraySpec::name);
+  }
   const auto bounds = std::ranges::find(all, TextAttribute(*time, "bounds"), &ArraySpec::name);
   return Clock{time, bounds != all.end() && HoldsNumbers(*bounds, 2) ? &*bounds : nullptr};
 }

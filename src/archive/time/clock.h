@@ -34,7 +34,7 @@ struct Clock {
   const ArraySpec* time = nullptr;    // One number, since some date.
   const ArraySpec* bounds = nullptr;  // Two, if there are any.
 
-  // As dataset::TimeAmong, of those that have dates.
+  // As dataset::TimeAmong, of those that have dates. One that counts them comes before digits.
   [[nodiscard]] static std::optional<Clock> Among(Arrays all, std::string_view axis);
 
   // The array that an interval is read from.

@@ -1,16 +1,9 @@
-"""Means and files by the calendar go by a time that can be counted, if the step has one.
-
-Cause: `RankAsTime` in src/dataset/roles.cpp now takes digits for dates, so a `time` in
-`day as %Y%m%d.%f` outranks `hours since ...`. `Clock::Among` in src/archive/time/clock.cpp then
-gives a time for which `TimeScaleOf` fails.
-
-Rule: a clock is chosen among the times that it can read.
-"""
+"""Means and files by the calendar go by a time that can be counted, if the step has one."""
 
 import numpy as np
 import pytest
 
-from lab import Cluster, Lab, expect, open_bug, program_of
+from lab import Cluster, Lab, expect, program_of
 
 
 def put(cluster: Cluster, units: str) -> None:
@@ -28,7 +21,6 @@ def put(cluster: Cluster, units: str) -> None:
             model.put(step, put, sluice.Declaration(arrays, consumers={"archive": 1}))
 
 
-@open_bug("digits_hide_the_time_that_counts")
 @pytest.mark.parametrize("is_old", [False, True])
 def test_digits_hide_the_time_that_counts(lab: Lab, trigger: bool, is_old: bool) -> None:
     units = "day as %Y%m%d.%f" if trigger else "1"

@@ -1,18 +1,11 @@
-"""An archive follows a stream whose text is declared now by C and now by Python.
-
-Cause: a step keeps the declaration of the rank that came first, with or without NUL as the fill
-value of text. The archive (src/archive/series/intake.cpp) takes that for a change.
-
-Rule: whatever compares two declarations of text ignores whether they name its fill value.
-"""
+"""An archive follows a stream whose text is declared now by C and now by Python."""
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug, run
+from lab import Lab, expect, run
 from lab.archives import archive
 
 
-@open_bug("archive_stops_at_text_of_two_languages")
 def test_archive_stops_at_text_of_two_languages(lab: Lab, trigger: bool) -> None:
     model = lab.compile(Path(__file__).with_name("fixed_names.c"))
     cluster = lab.up("--nodes", 3)
