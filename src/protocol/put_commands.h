@@ -22,6 +22,9 @@ struct Declare {
   Rank participant = 0;
   Tenure tenure = 0;
   std::optional<Step> first_step{};  // See core/streams/beginnings.h.
+  // By a writer that closes after all its puts of the step have failed. Until the step has a put,
+  // another declaration takes this one's place.
+  bool by_close = false;
 };
 
 // Records a stored put. Its acknowledgement is this command's outcome, and nothing else.

@@ -30,6 +30,7 @@ struct Declare {
   Rank participant = 0;
   core::Tenure tenure = 0;
   std::optional<Step> first_step{};
+  bool by_close = false;
 };
 struct Commit {
   Step step = 0;

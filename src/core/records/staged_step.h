@@ -209,8 +209,9 @@ struct StagedStep {
   std::uint64_t expected_bytes = 0;
   std::uint64_t fingerprint = 0;  // 0 if an earlier release declared it.
   std::optional<Origin> origin;
-  LogIndex doubted_at = 0;     // When an import said that it was in doubt.
-  std::uint64_t freed_as = 0;  // Its place among the stream's freed steps.
+  bool declared_by_close = false;  // See Declare::by_close.
+  LogIndex doubted_at = 0;         // When an import said that it was in doubt.
+  std::uint64_t freed_as = 0;      // Its place among the stream's freed steps.
 
   StepRoom room;
   FillTimeout fill;

@@ -286,6 +286,7 @@ struct Tags<core::StagedStep> {
     field(1470, staged.doubted_at);
     field(1500, staged.contents.fixed_given_up);
     field(1501, staged.contents.fixed_parts);
+    field(1630, staged.declared_by_close);
   }
 };
 

@@ -71,6 +71,16 @@ Status CheckEverFits(StreamContext& context, Step step, const Declaration& decla
   return {};
 }
 
+// A consumer that has let go of the step would be given it a second time.
+bool YieldsTo(const Stream& stream, const StagedStep& staged, const Declare& declare) {
+  const auto has_let_go = [](const GroupProgress& group) {
+    return group.released.count > group.retired;
+  };
+  return staged.declared_by_close && !declare.by_close && IsUntouched(staged) &&
+         staged.catalog.present() && staged.epoch == stream.epoch() &&
+         std::ranges::none_of(staged.holders.groups, has_let_go);
+}
+
 Status DeclareNew(StreamContext& context, Declare& declare) {
   const Step step = declare.step;
   Named<Declaration>& named = declare.declaration.value();
@@ -105,7 +115,10 @@ Status DeclareNew(StreamContext& context, Declare& declare) {
     ExtendSubscriptionsTo(context.state, context.stream, step);
     NoteWriterWentOn(context.stream);
   }
-  CreateStep(context.state, context.name, step, named.digest, declaration);
+  if (StagedStep* const earlier = context.state.FindLive(context.stream, step))
+    Undeclare(context.state, *earlier);
+  CreateStep(context.state, context.name, step, named.digest, declaration).declared_by_close =
+      declare.by_close;
   if (declare.tenure != 0) NoteOvertaking(context.state, context.stream, step, declare.participant);
   for (const Pin& pin : TakeEarlyPins(context.stream, step)) std::ignore = Apply(context, pin);
   return {};
@@ -139,7 +152,12 @@ std::optional<NodeId> FindUnsound(const State& state, const PlacementView& place
 
 // For a put that was stored before its step was declared: what a gateway checks before a grant.
 Status CheckGranted(const State& state, const StagedStep& staged, const Commit& commit) {
-  if (!commit.placement || commit.as_of >= staged.declared_at) return {};
+  if (commit.as_of >= staged.declared_at) return {};
+  // An empty one may have been granted under a declaration that has yielded since.
+  if (!commit.placement &&
+      (staged.origin || commit.declared == 0 || commit.declared == staged.declared.low)) {
+    return {};
+  }
   if (commit.declared == staged.declared.low &&
       MayAcknowledge(state, EntryAwaited(state, staged.stream, Awaits::kUse))) {
     return {};
@@ -513,7 +531,9 @@ Status CommitPut(StreamContext& context, Commit& commit, Batched* batched, const
         Conflict(staged, commit.participant, "belongs to a later attempt than the step does"));
   }
   NoteWhatItRepeats(state, staged, commit, putter, PartOf(staged, commit, held, part.puts()));
-  putter.only_fixed = AddsOnlyFixed(staged, commit, *repeat);
+  putter.only_fixed =
+      AddsOnlyFixed(staged, commit, *repeat) &&
+      (HasAll(staged, putter.run) || !IsOtherPart(state, context.stream, staged, commit, *repeat));
   if (auto objection = ObjectionTo(state, context.stream, commit.step, putter)) {
     return Fail(objection->patience > Timeout() ? objection->WhileWaiting() : objection->refusal);
   }
@@ -571,6 +591,8 @@ Status Apply(StreamContext& context, Declare& declare) {
   if (declare.declaration && declare.declaration->digest != staged.declared) {
     if (staged.origin) return Fail(WasImported(staged));
     if (Status here = NeedCatalog(state, staged.generation); !here) return here;
+    if (live != nullptr && YieldsTo(context.stream, *live, declare))
+      return DeclareNew(context, declare);
     const auto other = Resolve(state.declarations, *declare.declaration);
     if (!other) return AskForBody(context);
     return Fail(Code::kConflict, "{} is already declared differently ({})", staged.Name(),

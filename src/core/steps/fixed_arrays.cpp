@@ -1,6 +1,7 @@
 #include "core/steps/fixed_arrays.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/growth.h"
@@ -134,7 +135,49 @@ bool ImportReplaces(const Stream& stream, const StagedStep& staged, const FixedA
   return stream.End() == staged.step + 1 && (own.forms != known.forms || own.sum != known.sum);
 }
 
+std::optional<FixedSum> PartOfRank(const StagedStep& staged, Rank rank) {
+  const StepContents& contents = staged.contents;
+  if (!contents.fixed_parts || !staged.catalog.present()) return std::nullopt;
+  FixedSum part;
+  for (const auto& [place, sum] : contents.fixed_parts->puts) {
+    if (contents.puts[place].participant == rank) part += sum;
+  }
+  return part;
+}
+
+const StagedStep* LastCompleteBefore(const State& state, const Stream& stream, Step step) {
+  const auto is_fit = [&](const StagedStep* each) {
+    return each->complete() && !each->origin && each->epoch == stream.epoch();
+  };
+  for (auto live = stream.steps.live.lower_bound(step); live != stream.steps.live.begin();) {
+    if (const StagedStep* const each = &state.steps.at((--live)->second); is_fit(each)) return each;
+  }
+  for (const auto& [number, generation] : std::views::reverse(stream.steps.remembered)) {
+    if (const StagedStep* const each = &state.remembered.at(generation); is_fit(each)) return each;
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+bool IsOtherPart(const State& state, const Stream& stream, const StagedStep& staged,
+                 const Commit& commit, bool repeats) {
+  const StagedStep* const known = LastCompleteBefore(state, stream, staged.step);
+  if (known == nullptr || known->declared != staged.declared) return false;
+  for (const auto& [array, value] : commit.shared) {
+    const auto had = known->contents.shared.find(array);
+    if (staged.declaration().arrays[array].fixed && had != known->contents.shared.end() &&
+        had->second != value) {
+      return true;
+    }
+  }
+  if (repeats || !commit.fixed) return false;
+  const std::optional<FixedSum> had = PartOfRank(*known, commit.participant);
+  std::optional<FixedSum> has = PartOfRank(staged, commit.participant);
+  if (!had || !has) return false;
+  *has += commit.fixed->sum;
+  return has->cells == had->cells && has->hash != had->hash;
+}
 
 bool HasCountedFixed(const Stream& stream) {
   return stream.fixed && AttemptOf(stream.fixed->epoch) == stream.epochs.attempt;

@@ -27,6 +27,11 @@ namespace sluice::core {
 // Once its put has been recorded, and before its seal is.
 void CountFixed(State& state, StagedStep& staged, const Commit& commit, bool repeats);
 
+// Whether the commit shows that its rank has other values than in the last complete step before. It
+// can tell only once the rank has put as many cells as there.
+[[nodiscard]] bool IsOtherPart(const State& state, const Stream& stream, const StagedStep& staged,
+                               const Commit& commit, bool repeats);
+
 // For a step that has just opened.
 void NoteFixed(Stream& stream, StagedStep& staged);
 

@@ -281,6 +281,12 @@ void Discard(State& state, StagedStep& staged) {
   LetGoOfMetadata(state, taken);
 }
 
+void Undeclare(State& state, StagedStep& staged) {
+  StagedStep taken = TakeOut(state, staged);
+  state.streams.at(taken.stream).history.freed.Erase(taken.step);
+  LetGoOfMetadata(state, taken);
+}
+
 void RebuildLookups(State& state) {
   RebuildTilings(state);
   state.evictable.value = {};

@@ -31,6 +31,8 @@ void FreeIfReleased(State& state, StagedStep& staged);
 void FreeIfOnlyKept(State& state, const Stream& stream, Step later);
 // Frees it regardless, and keeps nothing of it.
 void Discard(State& state, StagedStep& staged);
+// For a step without puts that is about to be declared anew.
+void Undeclare(State& state, StagedStep& staged);
 
 // Works out the lookups that a snapshot leaves out.
 void RebuildLookups(State& state);
