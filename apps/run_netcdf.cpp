@@ -359,7 +359,8 @@ int NetcdfLaunch::Run(const std::string& run, const std::vector<std::string>& co
   if (!child) return Report(Fail(child.error()));
   Attendant attendant(*client, *settings, **session);
   const int exit_code = attendant.Attend(*child);
-  if (HasHeldRecords(*settings)) {
+  if (std::error_code error; HasHeldRecords(*settings) ||
+                             (exit_code == kDone && fs::exists(folder.WithheldFolder(), error))) {
     Result<Child> delivery = StartDelivery(**session, *settings, exit_code == kDone);
     if (!delivery || attendant.Attend(*delivery) != kDone) folder.Spoil();
   }

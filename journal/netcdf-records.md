@@ -51,6 +51,25 @@ The first tester's find was `multiprocessing`, whose children end by `_exit(0)`.
 would deliver the half record of a child that was killed, since a script may ignore that. So the preloaded library stands before `_exit`
 too, where it does nothing unless the code is 0 and a record waits.
 
+## Any process can show that the program goes on
+
+At first only the closer could seal. So a pool's worker, which SIGTERM ends, lost its record, and a tool that the model started was refused the file.
+
+A seal carries the writer's fixed arrays. Now the closer gives the step those at its close, and leaves their hash in the launch's folder. With that, a writer
+without a lease can seal, and the ledger checks the part as always. A lock on that file keeps the closer and a stand-in from both writing the notes.
+The file goes last, so a closer that is ended in the middle of its own seal leaves the rest to the stand-in.
+
+| Whose record a stand-in may seal | Finding |
+|---|---|
+| Any that was closed outside an exception or handler | A model that closes its files and aborts, in a script that ignores that, would deliver half a record with exit code 0 |
+| Any, unless its process exited with an error | The same for `abort()` and for crashes |
+| That of a process which lives, or was ended by SIGTERM | **Chosen.** That signal comes from outside. If it is a time limit, the command fails too |
+
+Only a parent learns how a process died. So one that withholds a record, and has left SIGTERM at its default, gets a handler that writes one byte and raises the signal again.
+A POSIX lock on the same file shows that it lives, also to other hosts, and forked children do not inherit it.
+
+Readers wait while the closer lives. After its end they get `incomplete` in ten minutes, unless the command has ended or opened the file by then.
+
 ## MITgcm's first record
 
 MITgcm defines, writes and syncs one variable after another, so its first record looks whole each time. A step cannot gain arrays.

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "boundary.h"
+#include "client/archive_calls.h"
 #include "wire/status_json.h"
 
 using namespace sluice;
@@ -46,7 +47,10 @@ sluice_code sluice_connect_interruptible(const char* cluster_file, int64_t timeo
   });
 }
 
-void sluice_client_free(sluice_client* client) { Destroy(client); }
+void sluice_client_free(sluice_client* client) {
+  if (client != nullptr) sluice::client::ArchiveCalls(client->client).NoteClosed();
+  Destroy(client);
+}
 
 sluice_code sluice_draw_run_name(char* name) {
   return Guard([&] {

@@ -6,8 +6,8 @@
 
 **Cause.** Only the process that closed the record can seal it, and others count only sealed steps.
 
-**Fix.** In part. Another process of that launch is refused, and told the rule `complete = close`. To let it seal the record is open: the seal needs the fixed arrays that the first writer keeps.
+**Fix.** A process of the launch that opens the file seals the record for its closer. While that lives, its pings say that it is putting the step, so readers no longer get `incomplete` after ten minutes. See [the design](../netcdf-records.md#any-process-can-show-that-the-program-goes-on).
 
-**Test.** [test_withheld_record_is_hidden_from_other_processes.py](../../tests/bugs/netcdf/test_withheld_record_is_hidden_from_other_processes.py), whose second test is still expected to fail.
+**Test.** [test_withheld_record_is_hidden_from_other_processes.py](../../tests/bugs/netcdf/test_withheld_record_is_hidden_from_other_processes.py), and `Streams.AWithheldStepIsWaitedForAndSealedByAnotherClient` for the readers.
 
-**Cost.** Such a program worked with 0.6.0, and now needs that rule.
+**Cost.** The step keeps its room while it waits. Where the file system has no locks, the other process is still refused.

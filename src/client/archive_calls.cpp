@@ -1,8 +1,10 @@
 #include "client/archive_calls.h"
 
+#include "client/closed_clients.h"
 #include "client/handles.h"
 #include "client/mpi_presence.h"
 #include "client/run_names.h"
+#include "io/shortage.h"
 #include "protocol/declaration.h"
 
 namespace sluice::client {
@@ -152,6 +154,41 @@ Result<Writer> ArchiveCalls::OpenWithoutLease(const std::string& stream, Rank pa
   return core::CheckName("stream", stream)
       .and_then([&] { return driver_->Run<Session::WriterPtr>(timeout, open); })
       .map([&](Session::WriterPtr state) { return NeverEnded(driver_, std::move(state)); });
+}
+
+Result<std::uint64_t> ArchiveCalls::Withhold(Writer& writer, Step step, Timeout timeout) {
+  const Session::WriterPtr state = writer.handle_->state;
+  const std::shared_ptr<const Schema> schema = state->schema;
+  FixedGroup part;
+  std::vector<Source> lacking;
+  for (const auto& [gift, pieces] : state->fixed.part.For(*schema, step, UINT64_MAX)) {
+    for (const std::shared_ptr<FixedPiece>& kept : pieces) {
+      part.push_back(kept);
+      if (gift->step != step) lacking.push_back(kept->piece);
+    }
+  }
+  const Status given = lacking.empty() ? Status()
+                                       : writer.Put(step, schema->declaration(), lacking,
+                                                    {.seal = false, .timeout = timeout});
+  return given.map([&] {
+    const std::uint64_t hash = SumOf(part).hash;
+    writer.handle_->driver->Tell([state, step](Session& /*session*/) { state->withheld = step; });
+    return hash;
+  });
+}
+
+Status ArchiveCalls::SealWithheld(const std::string& stream, Rank participant,
+                                  const std::string& run, Step step, std::uint64_t fixed,
+                                  Timeout timeout) const {
+  return OpenWithoutLease(stream, participant, {run}, timeout).and_then([&](const Writer& writer) {
+    writer.handle_->state->fixed = {.keeps = false, .put_by_another = fixed};
+    return writer.Put(step, {}, {.timeout = timeout});
+  });
+}
+
+void ArchiveCalls::NoteClosed() const {
+  // This has one reference, and the client another.
+  if (driver_.use_count() > 2) io::Survive([&] { client::NoteClosed(driver_); });
 }
 
 Result<Reader> ArchiveCalls::OpenReader(std::string stream, core::Consumer consumer,

@@ -62,6 +62,13 @@ class ArchiveCalls {
   [[nodiscard]] Result<Writer> OpenWithoutLease(const std::string& stream, Rank participant,
                                                 const WriterOptions& options,
                                                 Timeout timeout) const;
+  // For a writer that has no call running, and whose last put was to that step. It gives the step
+  // its part of the fixed arrays, and is not late for it while it lives and puts nothing more.
+  // With the result, any process of its run can seal the step for it.
+  [[nodiscard]] static Result<std::uint64_t> Withhold(Writer& writer, Step step, Timeout timeout);
+  [[nodiscard]] Status SealWithheld(const std::string& stream, Rank participant,
+                                    const std::string& run, Step step, std::uint64_t fixed,
+                                    Timeout timeout) const;
   struct Caller {
     bool of_script = false;     // It has a new reader for each of its commands.
     std::uint64_t archive = 0;  // Its folder's id.
@@ -74,6 +81,9 @@ class ArchiveCalls {
   // As Client::Declare, and says the stream's first step.
   [[nodiscard]] Status Declare(const std::string& stream, Step step, const Declaration& declaration,
                                std::optional<Step> first_step, Timeout timeout) const;
+
+  // Its program has closed it. See client/closed_clients.h.
+  void NoteClosed() const;
 
   // The client's later readers of the group state this size, as if it had subscribed with it.
   void StateRanks(const std::string& stream, const std::string& group, std::uint32_t ranks) const;

@@ -7,6 +7,7 @@
 #include <chrono>
 
 #include "client/archive_calls.h"
+#include "client/closed_clients.h"
 #include "client/convoy.h"
 #include "client/handles.h"
 #include "client/mpi_presence.h"
@@ -58,6 +59,7 @@ Pending<Writer> StartOpenWriter(const std::shared_ptr<Driver>& driver, Mode mode
                                 const WriterOptions& options, Timeout timeout) {
   const WriterTerms terms{RunNameOf(options.run, driver->lone_name()), options.first_step,
                           static_cast<std::uint32_t>(getpid())};
+  if (terms.run.unnamed) EndWritersOfClosedClients(*driver, std::string(stream), participant);
   return Call<Writer>::Start(
       nullptr, driver, mode, timeout,
       [named = core::CheckName("stream", stream), stream = std::string(stream), participant, terms](

@@ -12,6 +12,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "client/closed_clients.h"
 #include "client/run_names.h"
 #include "client/session.h"
 #include "client/subscribed_ranks.h"
@@ -122,6 +123,8 @@ class Driver {
   [[nodiscard]] const std::string& cluster_id() const { return cluster_id_; }
   // The name of the run that its unnamed writers are.
   [[nodiscard]] const std::string& lone_name() const { return lone_name_; }
+  // As CountClosedClients, when it was made.
+  [[nodiscard]] std::uint64_t closed_before() const { return closed_before_; }
   [[nodiscard]] SubscribedRanks& subscribed_ranks() { return subscribed_ranks_; }
   [[nodiscard]] bool Done(const Slot& slot);
   // If the program interrupts the wait, it cancels the call and returns false. The wait also
@@ -184,6 +187,7 @@ class Driver {
   int pid_;
   std::string cluster_id_;
   std::string lone_name_ = DrawLoneName();
+  const std::uint64_t closed_before_ = CountClosedClients();
   SubscribedRanks subscribed_ranks_;
 
   std::mutex mutex_;

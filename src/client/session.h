@@ -69,6 +69,8 @@ class Session : private SessionBasis, public Writing, public Reading, public Adm
   using Reading::Abandon;
   using Reading::UndoOpen;
   using Writing::Abandon;
+  using Writing::AbandonIfUnused;
+  using Writing::NoteClientClosed;
   using Writing::UndoOpen;
 
   // Whether the loop must keep running for the gateway's health to be judged fairly.

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "client/archive_calls.h"
 #include "cluster/harness/flow_test.h"
 
 namespace sluice::test {
@@ -115,6 +116,20 @@ TEST_F(Streams, AProducerThatComputesForTenTimeoutsIsWaitedFor) {
   EXPECT_EQ(followed.wait_for(10 * model.spec().fill_timeout), std::future_status::timeout);
   Must(model.Produce(5));
   EXPECT_TRUE(Ok(followed.get()));
+}
+
+TEST_F(Streams, AWithheldStepIsWaitedForAndSealedByAnotherClient) {
+  Flow model = NewFlow({.fill_timeout = 1s});
+  Flow analysis = NewFlow(model.spec());
+  const FlowSpec& spec = model.spec();
+  Writer writer = Must(model.client().OpenWriter(spec.stream, 0, {.run = "model"}, kPatience));
+  Must(writer.Put(0, spec.declaration(), Slice::Produced(spec, 0, 0).Sources(), {.seal = false}));
+  const std::uint64_t fixed = Must(client::ArchiveCalls::Withhold(writer, 0, kPatience));
+  auto read = InBackground([&] { return analysis.Consume(0); });
+  EXPECT_EQ(read.wait_for(5 * spec.fill_timeout), std::future_status::timeout);
+  Must(client::ArchiveCalls(analysis.client())
+           .SealWithheld(spec.stream, 0, "model", 0, fixed, kPatience));
+  EXPECT_TRUE(Ok(read.get()));
 }
 
 TEST_F(Streams, ADroppedWriterIsLostButADetachedOneIsNot) {

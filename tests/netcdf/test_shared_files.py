@@ -174,3 +174,25 @@ call("close", program.file)
 """
     launch(ranks(2, "-c", MODEL + calls))
     assert steps_of(client, stream_of())[1].attrs["host"] == "0"
+
+
+@pytest.mark.parametrize("has_grid", [False, True])
+def test_a_tool_finds_the_short_record_that_ranks_withhold(
+    client: sluice.Client, has_grid: bool
+) -> None:
+    tool = "import netCDF4; assert netCDF4.Dataset('his.nc')['time'].shape[0] == 2"
+    grid = "call('put_vara_double_all', program.file, 1, *half, np.full(500, 7.0).ctypes)\n"
+    calls = f"""
+half = offsets([500 * RANK]), offsets([500])
+{grid * has_grid}call("sync", program.file)
+put(1, 0, 5 * RANK, 2.0)
+call("close", program.file)
+if RANK == 0:
+    import subprocess
+    subprocess.run([sys.executable, "-c", {tool!r}], check=True)
+MPI.COMM_WORLD.Barrier()
+"""
+    variables = [("f8", True, [0]), ("f8", False, [0])][: 1 + has_grid]
+    launch(ranks(2, "-c", MODEL.replace('[("f8", True, [0])]', repr(variables)) + calls))
+    assert series(client) == [1, 2]
+    assert not has_grid or series(client, "v1") == [7, 7]

@@ -1,5 +1,6 @@
 // Sends the records that dead programs were holding on disk, by opening and closing their files.
 // `sluice run` has this done before and after its command. It needs no netCDF library.
+// After a success, the records that were withheld are delivered too.
 #include <ranges>
 
 #include "entry.h"
@@ -141,8 +142,10 @@ extern "C" SLUICE_API bool sluice_netcdf_deliver(bool has_succeeded) {
   const Result<netcdf::Process*> process = netcdf::Process::This();
   if (!process || *process == nullptr) return false;
   (*process)->LimitPatience(kDefaultTimeout);  // The job may be ending, and its cluster with it.
+  const Status sealed = has_succeeded ? netcdf::DeliverAllWithheld(**process) : Status();
+  if (!sealed) netcdf::Say(sealed.error().message);
   const Result<bool> is_sound = netcdf::DeliverAll(**process, has_succeeded);
   if (!is_sound) netcdf::Say(is_sound.error().message);
   (*process)->End(true);
-  return is_sound.value_or(false);
+  return sealed && is_sound.value_or(false);
 }

@@ -33,14 +33,26 @@ Result<Sight> Channel::Look() const {
   return Sight::Of(*client_, process_.settings().cluster, address_.stream, patience());
 }
 
+Status Channel::RefreshNotes() {
+  return notes_.Refresh().map(
+      [&](bool has_news) { has_turn_ &= address_.role == Address::Role::kFollower || !has_news; });
+}
+
 Status Channel::Update(Address address) {
   std::ignore = AwaitPut();  // Its own file is told of a failure.
   has_turn_ &= address.tiles == address_.tiles;
   address_ = std::move(address);
-  const Result<bool> has_news = notes_.Refresh();
-  if (!has_news) return Fail(has_news.error());
+  if (Status fresh = TakeBackWithheld().and_then([&] { return RefreshNotes(); }); !fresh)
+    return fresh;
+  // Ranks that have put a step together each see to their own part.
+  if (const Note* const last = notes_.LastBefore(kMaxStep);
+      last != nullptr && last->is_in_doubt && last->launch == launch() &&
+      !(last->step == last_put_ && has_turn_) && in_doubt_.empty()) {
+    const Status delivered =
+        DeliverWithheld(process_, notes_.path()).and_then([&] { return RefreshNotes(); });
+    if (!delivered) return delivered;
+  }
   const bool follows = address_.role == Address::Role::kFollower;
-  has_turn_ &= follows || !*has_news;
 
   // A program may open its file for each record, so this does not list the stream's steps.
   const Note* const last = notes_.LastBefore(kMaxStep);
@@ -101,10 +113,9 @@ fs::path Channel::PathInLaunch(std::string_view kind, std::uint64_t turn,
 }
 
 Status Channel::MakeWayFor(Step step, bool is_in_doubt) {
-  if (Status saved = is_in_doubt ? AwaitPut() : Confirm().and_then([&] { return AwaitPut(); });
-      !saved) {
-    return saved;
-  }
+  Status saved =
+      (is_in_doubt ? TakeBackWithheld() : Confirm()).and_then([&] { return AwaitPut(); });
+  if (!saved) return saved;
   if (step >= notes_.End() && writer_ && has_turn_) return {};
   return Fail(Code::kConflict,
               "its stream, {}, has been rewound, or another file has gone on with it",
@@ -151,6 +162,10 @@ Status Channel::Flush() {
 
 Status Channel::Confirm() {
   if (in_doubt_.empty() || !writer_ || !AwaitPut()) return health_;
+  // It stays until the end, since a pool may end this process at any moment.
+  const Result<std::optional<WithheldFile>> withheld = TakeWithheld();
+  if (!withheld) return health_ = Fail(withheld.error());
+  if (in_doubt_.empty()) return {};
   std::vector<Notes::Entry> sealed;
   for (const Step step : in_doubt_) {
     if (health_ = writer_->Put(step, {}, {.timeout = patience()}); !health_) return health_;
@@ -160,11 +175,59 @@ Status Channel::Confirm() {
   if (!health_) return health_;
   in_doubt_.clear();
   TellOfDoubts();
-  return {};
+  return *withheld ? (*withheld)->Remove() : Status();
+}
+
+Status Channel::Withhold() {
+  if (in_doubt_.size() != 1 || withholds_ || !AwaitPut()) return health_;
+  const Step step = in_doubt_.front();
+  const Result<std::uint64_t> fixed =
+      client::ArchiveCalls::Withhold(writer_.value(), step, patience());
+  if (!fixed) return health_ = Fail(fixed.error());
+  const Withheld part{
+      .closer = process_.name(),
+      .stream = address_.stream,
+      .rank = address_.rank,
+      .step = step,
+      .fingerprint = client::ArchiveCalls::FingerprintOf(*writer_, step),
+      .fixed = *fixed,
+      .notes = address_.role == Address::Role::kWriter ? notes_.path().native() : "",
+      .delivered = RemarkOfNoDoubts()};
+  return process_.GiveLifeSign()
+      .and_then([&] { return WriteItems(WithheldPath(), std::vector{part}, Writing::kReplace); })
+      .map([&] { withholds_ = true; });
+}
+
+fs::path Channel::WithheldPath() const {
+  return WithheldFile::FolderOf(process_.folder(), notes_.path()) /
+         WithheldFile::NameOf(process_.name(), address_.rank);
+}
+
+Result<std::optional<WithheldFile>> Channel::TakeWithheld() {
+  if (!std::exchange(withholds_, false)) return std::nullopt;
+  Result<std::optional<WithheldFile>> file = WithheldFile::Take(WithheldPath());
+  if (!file || *file) return file;
+  in_doubt_.clear();
+  if (address_.role == Address::Role::kFollower) return file;
+  // The word of the seal does not end this writer's turn, but any more does.
+  const auto reach = [&] { return std::pair(notes_.End(), notes_.legs().size()); };
+  const auto before = reach();
+  if (const Result<bool> read = notes_.Refresh(); !read) return Fail(read.error());
+  has_turn_ &= reach() == before;
+  return file;
+}
+
+Status Channel::TakeBackWithheld() {
+  return TakeWithheld().and_then(
+      [](const std::optional<WithheldFile>& file) { return file ? file->Remove() : Status(); });
+}
+
+Remark Channel::RemarkOfNoDoubts() const {
+  return {fmt::format("doubt {} {}", address_.rank, address_.stream), address_.stream, ""};
 }
 
 void Channel::TellOfDoubts() const {
-  Remark remark{fmt::format("doubt {} {}", address_.rank, address_.stream), address_.stream, ""};
+  Remark remark = RemarkOfNoDoubts();
   if (!in_doubt_.empty()) {
     remark.weight = Remark::Weight::kFailure;
     remark.text = fmt::format(
@@ -176,6 +239,7 @@ void Channel::TellOfDoubts() const {
 }
 
 void Channel::End(bool has_succeeded) {
+  if (!has_succeeded) std::ignore = TakeBackWithheld();  // SIGTERM may yet overtake the exit.
   if (!writer_ || !Flush() || !has_succeeded || !Confirm()) return;
   std::ignore = writer_->Detach();  // Otherwise it counts as lost, until the stream is closed.
   writer_.reset();

@@ -8,6 +8,7 @@
 #include "layer/advice.h"
 #include "layer/claims.h"
 #include "layer/leg_start.h"
+#include "layer/withheld.h"
 
 namespace sluice::netcdf {
 
@@ -45,11 +46,13 @@ class Channel {
   [[nodiscard]] bool is_open() const { return writer_.has_value(); }
   [[nodiscard]] bool has_doubts() const { return !in_doubt_.empty() && health_; }
 
-  // For each file that is opened or created. It changes neither the stream nor the notes.
+  // For each file that is opened or created. It delivers what other processes withhold of it.
   [[nodiscard]] Status Update(Address address);
   [[nodiscard]] Result<Sight> Look() const;
   // For a leg that may put nothing.
   [[nodiscard]] Status CheckArchiveHasAll() const;
+  // The same, but only the launch's first process to ask looks.
+  [[nodiscard]] Status CheckOnceThatArchiveHasAll() const;
 
   // The rest are as Outlet's.
   [[nodiscard]] Result<Step> Begin(const Start& start);
@@ -61,6 +64,7 @@ class Channel {
   [[nodiscard]] Status MakeWayFor(Step step, bool is_in_doubt);
   [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces);
   [[nodiscard]] Status Confirm();
+  [[nodiscard]] Status Withhold();
   [[nodiscard]] Status Flush();
   // Leaves the stream for another process, or for a later Begin.
   void End(bool has_succeeded);
@@ -87,6 +91,7 @@ class Channel {
   [[nodiscard]] fs::path NotesPathOf(Rank tile) const;
   [[nodiscard]] const std::string& launch() const;
   [[nodiscard]] Timeout patience() const;
+  [[nodiscard]] Status RefreshNotes();
   [[nodiscard]] Status Judge(const Sight& sight);
   [[nodiscard]] Result<Standing> StandingOf(const Notes& notes, const Sight& sight) const;
   [[nodiscard]] Result<Survey> SurveyTiles(const Sight& sight, std::uint32_t tiles) const;
@@ -114,7 +119,13 @@ class Channel {
   [[nodiscard]] fs::path PathInLaunch(std::string_view kind, std::uint64_t turn = 0,
                                       std::uint64_t number = 0) const;
   [[nodiscard]] fs::path StreamsPathInLaunch(std::string_view kind) const;
+  [[nodiscard]] Remark RemarkOfNoDoubts() const;
   void TellOfDoubts() const;
+  [[nodiscard]] fs::path WithheldPath() const;
+  // None if nothing is withheld, or if another process has delivered it.
+  [[nodiscard]] Result<std::optional<WithheldFile>> TakeWithheld();
+  // From then on, only this process can deliver it.
+  [[nodiscard]] Status TakeBackWithheld();
 
   Process& process_;
   const Client* client_;
@@ -132,6 +143,7 @@ class Channel {
   std::optional<Pending<void>> put_;
   std::optional<Step> last_put_;
   std::vector<Step> in_doubt_;
+  bool withholds_ = false;  // The only one of those, which another process may deliver.
   Status health_;
 };
 

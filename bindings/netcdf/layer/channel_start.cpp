@@ -166,7 +166,8 @@ Result<Step> Channel::Choose(const Start& start, const Course& course) const {
 
 Result<Step> Channel::Begin(const Start& start) {
   if (start.team != nullptr) return BeginTogether(start);
-  if (const Status saved = AwaitPut(); !saved) return Fail(saved.error());
+  if (const Status saved = TakeBackWithheld().and_then([&] { return AwaitPut(); }); !saved)
+    return Fail(saved.error());
   if (writer_ && has_turn_ && HasFixed(start.note.fixed_values)) {
     Result<Step> step = ChooseStep(start, {address_.stream, notes_, standing_.end});
     if (step && *step >= notes_.End()) return step;
@@ -184,7 +185,7 @@ Result<Step> Channel::BeginTogether(const Start& start) {
     if (address_.role == Address::Role::kFollower) return Status();
     return DecideAlone(start).map([&](const Decision& own) { decision = own; });
   };
-  return team.Agree(AwaitPut())
+  return team.Agree(TakeBackWithheld().and_then([&] { return AwaitPut(); }))
       .and_then([&] { return team.Agree(decide()); })
       .and_then([&] {
         decision = Decode<Decision>(team.Broadcast(Encode(decision))).value();
@@ -382,6 +383,20 @@ Status Channel::CheckArchiveHasAll() const {
         .and_then([&](const ArchiveCheck& check) { return CheckNoGap(check, standing_.end); })
         .map([](Step) {});
   });
+}
+
+Status Channel::CheckOnceThatArchiveHasAll() const {
+  if (address_.store.empty() || address_.role != Address::Role::kWriter || IsUnderWay()) return {};
+  const auto look = [&]() -> Result<Bytes> {
+    const Status all = CheckArchiveHasAll();
+    if (!all && all.error().code != Code::kConflict) return Fail(all.error());
+    return Encode(all ? std::string() : all.error().message);
+  };
+  return CostlyWordOfFirstTile(StreamsPathInLaunch("gap"), look)
+      .and_then([](const Bytes& word) { return Decode<std::string>(word); })
+      .and_then([](std::string gap) {
+        return gap.empty() ? Status() : Fail(Error{Code::kConflict, std::move(gap)});
+      });
 }
 
 Model Channel::Siblings() const {

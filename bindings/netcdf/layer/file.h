@@ -113,6 +113,7 @@ class File {
   [[nodiscard]] Status KeepFixed();
   [[nodiscard]] Status Save(Occasion occasion);
   void TellWhatIsUnsent();
+  void TellOfGapInArchive();
 
   [[nodiscard]] bool HoldsFirstRecord() const;
   [[nodiscard]] bool IsHeldOnDisk() const;

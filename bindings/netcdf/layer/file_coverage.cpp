@@ -45,7 +45,8 @@ Coverage File::CoverageOf(std::uint64_t index, Record& record) {
   return coverage;
 }
 
-// Only the process that closed such a record can deliver it, and to others the file looks shorter.
+// The opening has delivered such a record, unless the file system cannot show that its closer
+// lives.
 Status File::CheckNothingIsWithheld() const {
   if (arrears_.closed_by == 0 || (shares_ && shares_->team().rank() > 0)) return {};
   // A script may start its model again, once that has died.

@@ -242,8 +242,14 @@ Status File::Close(Trouble trouble) {
     const Status same = has_begun_ ? outlet_->CompareEdges() : Status();
     return same ? same : Break(same.error());
   };
-  return Save(Occasion::kClose).and_then(compare).map([&] {
+  const auto withhold = [&] {
+    if (doubts_.debts.empty() || may_be_failing_) return Status();
+    const Status left = Agreed(outlet_->Withhold());
+    return left ? left : Break(left.error());
+  };
+  return Save(Occasion::kClose).and_then(compare).and_then(withhold).map([&] {
     TellWhatIsUnsent();
+    TellOfGapInArchive();
     place_.TellOfOpening(Weight::kNone);
   });
 }
@@ -279,6 +285,14 @@ void File::TellWhatIsUnsent() {
           skeleton + ". With the rule complete = next, that record waits for them");
 }
 
+// A leg with no record ends its stream too, and its success would say that the archive has all.
+void File::TellOfGapInArchive() {
+  if (outlet_ == nullptr || has_begun_ || place_.access() != Place::Access::kChange) return;
+  if (const Status all = outlet_->channel().CheckOnceThatArchiveHasAll(); !all)
+    place_.TellOfFailure(
+        "gap", "got no record. Its stream stays open, since to end " + all.error().message);
+}
+
 void File::Abandon() {
   if (!health_) return;
   if (const Status saved = has_begun_ ? outlet_->Flush() : Status(); !saved) {
@@ -295,6 +309,7 @@ void File::Abandon() {
   }
   if (was_written_ && (is_stale_ || !is_kept_ || (IsOneStep() && !first_step_))) return;
   TellWhatIsUnsent();
+  TellOfGapInArchive();
   place_.TellOfOpening(Weight::kNone);
 }
 

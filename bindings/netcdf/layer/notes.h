@@ -95,6 +95,8 @@ class Notes {
   [[nodiscard]] static Result<Notes> Read(fs::path path);
   explicit Notes(fs::path path) : path_(std::move(path)) {}
 
+  [[nodiscard]] const fs::path& path() const { return path_; }
+
   // Reads what other processes have added. Gives whether there was any.
   [[nodiscard]] Result<bool> Refresh();
 

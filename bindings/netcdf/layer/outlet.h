@@ -63,6 +63,8 @@ class Outlet {
   [[nodiscard]] Status Put(Note note, Declaration declaration, std::span<const Source> pieces,
                            bool is_in_doubt);
   [[nodiscard]] Status Confirm() { return channel_->Confirm(); }
+  // For such a record that was closed in good order. See withheld.h.
+  [[nodiscard]] Status Withhold() { return channel_->Withhold(); }
   // Waits for the last put, and makes all that the next launch needs outlast a power cut. Once a
   // put has failed, so does every call.
   [[nodiscard]] Status Flush();

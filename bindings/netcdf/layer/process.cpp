@@ -42,6 +42,11 @@ void Process::SpoilLaunch() {
 
 bool Process::IsThis() const { return pid_ == ::getpid(); }
 
+Status Process::GiveLifeSign() {
+  if (life_sign_) return {};
+  return LifeSign::Of(*this).map([&](LifeSign sign) { life_sign_ = std::move(sign); });
+}
+
 Result<const Client*> Process::Connected() {
   if (client_) return &*client_;
   return Client::Connect({.cluster_file = settings_.cluster_file,

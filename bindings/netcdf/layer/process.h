@@ -7,6 +7,7 @@
 
 #include "layer/channel.h"
 #include "layer/kept.h"
+#include "layer/withheld.h"
 #include "settings/launch.h"
 #include "sluice/client.h"
 
@@ -24,7 +25,11 @@ class Process {
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] const LaunchFolder& folder() const { return folder_; }
+  // No other process has it.
+  [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] bool IsThis() const;
+  // For a process that withholds a record.
+  [[nodiscard]] Status GiveLifeSign();
 
   void LimitPatience(Timeout most) { settings_.patience = std::min(settings_.patience, most); }
 
@@ -59,6 +64,7 @@ class Process {
   std::string name_ = DrawRunName();
   std::optional<bool> has_succeeded_;  // Once it is exiting.
   std::optional<Client> client_;
+  std::optional<LifeSign> life_sign_;
   Channels channels_;
   KeptFiles kept_files_;
 };

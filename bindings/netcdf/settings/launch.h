@@ -70,6 +70,9 @@ class LaunchFolder {
 
   [[nodiscard]] const fs::path& path() const { return path_; }
 
+  // Has what it takes to deliver the records that wait for their programs to go on.
+  [[nodiscard]] fs::path WithheldFolder() const { return path_ / "withheld"; }
+
   // For this account alone. While what it gives is open, other launches see that this one runs.
   [[nodiscard]] Result<io::Descriptor> Create(const Settings& settings) const;
   [[nodiscard]] Result<Settings> ReadSettings() const;

@@ -249,6 +249,7 @@ void BindClient(const py::module_& module) {
                                                      .interrupted = SignalHandlerRaised});
       }))
       .def("cluster_id", [](const Client& self) { return FromText(self.cluster_id()); })
+      .def("note_closed", [](const Client& self) { client::ArchiveCalls(self).NoteClosed(); })
       .def("open_writer",
            [](const Client& self, Arg stream, Arg participant, Arg run, Arg first, Arg timeout) {
              WriterOptions options;

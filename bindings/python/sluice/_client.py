@@ -64,6 +64,8 @@ class Client:
 
     def close(self) -> None:
         """Lets go of the connection, which ends when its writers, readers and steps have gone."""
+        if self._handle.is_usable:
+            self._handle.get().note_closed()
         self._handle.drop()
 
     def writer(

@@ -35,6 +35,10 @@ class Handle(Generic[_T]):
     def is_open(self) -> bool:
         return self._native is not None
 
+    @property
+    def is_usable(self) -> bool:
+        return self.is_open and process[0] == self._process
+
     def get(self) -> _T:
         native = self._native
         if native is None or process[0] != self._process:

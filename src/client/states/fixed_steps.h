@@ -64,11 +64,13 @@ class FixedSteps {
 
 // All that a writer keeps for its fixed arrays.
 struct FixedState {
-  FixedPart part;
-  FixedSteps steps;
+  FixedPart part{};
+  FixedSteps steps{};
   bool keeps = true;          // An import does not, since its steps each bring their own.
   bool counts = true;         // Until the ledger has the counts of this attempt.
   std::uint64_t version = 1;  // A call that was cut at another must be cut again.
+  // For one that keeps none: the hash of what another writer has put of the step that it seals.
+  std::uint64_t put_by_another = 0;
 };
 
 }  // namespace sluice::client

@@ -83,6 +83,9 @@ struct WriterState {
   // The highest step that it has put, and a later one whose puts have all failed.
   std::optional<Step> highest_put{};
   std::optional<std::pair<Step, std::shared_ptr<const Schema>>> unmade{};
+  std::optional<std::uint64_t> puts_at_closing{};  // `puts_queued`, as its client was closed.
+  std::optional<Step>
+      withheld{};  // It has put all of that step, and leaves it unsealed on purpose.
 
   [[nodiscard]] core::Author author(bool lease_dropped = false) const {
     if (tenure != 0 && !lease_dropped) return {tenure};

@@ -45,9 +45,10 @@ core::FixedCounts GivenUp(const FixedState& fixed, const Schema& schema,
 }
 
 // An import's pieces all count as its own.
-Status TellOfGiven(PutCall& call) {
+Status TellOfGiven(const FixedState& fixed, PutCall& call) {
   const Schema& schema = *call.schema;
   call.fixed.value().told.reset();
+  if (fixed.put_by_another != 0) call.fixed->told = {.earlier = fixed.put_by_another};
   return CheckPieces(schema, call.pieces).map([&](const std::vector<Numbered<Source>>& checked) {
     for (const auto& [number, piece] : checked) {
       const ArraySpec& array = schema.declaration().arrays[number];
@@ -216,7 +217,7 @@ Status CutFirst(WriterState& writer, PutCall& call) {
     return TakeShared(*call.schema, call.pieces, call.shared);
   });
   if (!taken || !call.fixed) return taken;
-  if (!writer.fixed.keeps) return TellOfGiven(call);
+  if (!writer.fixed.keeps) return TellOfGiven(writer.fixed, call);
   call.pieces.resize(call.pieces.size() - call.fixed->cut.pieces.size());
   if (call.fixed->gift) {
     std::erase_if(call.pieces,

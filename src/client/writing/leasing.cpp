@@ -186,7 +186,8 @@ Steps<void> Writing::DeclareUnmade(Tries& tries, const WriterState& writer) {
                               gateway_.seen(),
                               writer.participant,
                               writer.tenure,
-                              writer.terms.first_step};
+                              writer.terms.first_step,
+                              /*by_close=*/true};
   auto submitted = liaison_.Submit(
       tries, wire::StreamCommand{writer.stream, writer.epoch, declare, writer.life});
   const Result<wire::Outcome> declared = co_await submitted;
@@ -203,6 +204,23 @@ void Writing::Abandon(WriterState& writer) {
   liaison_.SayGoodbye(std::move(drop));
 }
 
+void Writing::NoteClientClosed() {
+  for (const auto& held : std::views::values(writers_)) {
+    if (const WriterPtr writer = held.lock()) writer->puts_at_closing = writer->puts_queued;
+  }
+}
+
+void Writing::AbandonIfUnused(const std::string& stream, Rank participant) {
+  for (const auto& entry : std::map(writers_)) {
+    const WriterPtr writer = entry.second.lock();
+    if (writer && writer->stream == stream && writer->participant == participant &&
+        writer->terms.run.unnamed && writer->puts_at_closing == writer->puts_queued &&
+        writer->queue.empty() && writer->drafts.empty()) {
+      Abandon(*writer);
+    }
+  }
+}
+
 void Writing::NoteEnded(WriterState& writer) {
   writer.ended = true;
   attendance_.Remove(writer.token);
@@ -213,6 +231,7 @@ wire::Ping Writing::TakePing() {
   for (const auto& [token, held] : writers_) {
     const WriterPtr writer = held.lock();
     if (!writer) continue;
+    if (writer->withheld) attendance_.NoteAdded(token, *writer->withheld);
     for (const auto& [step, draft] : writer->drafts) {
       if (draft->TakeActivity()) attendance_.NoteAdded(token, step);
     }

@@ -12,6 +12,7 @@ namespace {
 
 void SettleSaved(WriterState& writer, const PutCall& call) {
   writer.highest_put = std::max(writer.highest_put.value_or(0), call.step);
+  writer.withheld.reset();
   if (writer.unmade && writer.unmade->first <= call.step) writer.unmade.reset();
   if (call.bundle && writer.unsaved.HasFailures(call.step))
     writer.unsaved.NoteSaved(call.step, call.bundle->Places());

@@ -56,6 +56,9 @@ class Writing {
   Steps<void> EndWriter(Tries& tries, WriterPtr writer, core::Attachment state);
   // Sees to it, without waiting, that the cluster hears of a writer that went without being ended.
   void Abandon(WriterState& writer);
+  // See client/closed_clients.h.
+  void NoteClientClosed();
+  void AbandonIfUnused(const std::string& stream, Rank participant);
   // For a writer that the caller never saw. Its open is withdrawn.
   void UndoOpen(WriterState& unseen);
 

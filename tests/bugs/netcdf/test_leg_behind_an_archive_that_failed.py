@@ -5,7 +5,7 @@ The first leg's archive cannot write, so its records wait in the cluster.
 
 from pathlib import Path
 
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 from lab.netcdf_models import ARCHIVE, in_archive, launch
 
 
@@ -26,17 +26,14 @@ def test_archive_of_another_group_is_said_to_lack_steps(lab: Lab, trigger: bool)
     expect(ended.code == 0 and in_archive()[:, 0].tolist() == [1, 2, 3], ended)
 
 
-@open_bug("leg_without_a_record_hides_its_archives_gap")
 def test_leg_without_a_record_hides_its_archives_gap(lab: Lab, trigger: bool) -> None:
-    """The cluster ends with the job. The last leg opens the file, and has no further record. It
-    exits with 0, though no record is saved anywhere. With a record, it is refused.
-
-    Cause: only Channel::Decide and a MITgcm's repeat ask whether the archive has all.
-    Rule: a launch that ends a stream makes that check, whether or not it has put a step.
-    """
+    """The cluster ends with the job. The last leg opens the file, and has no further record."""
     cluster = lab.up("--nodes", 3, name="first")
     first_leg(*ARCHIVE)
     cluster.sluice("down", "--dir", cluster.folder, "--discard").must()
     lab.up("--nodes", 3, name="second")
     ended = launch(f"with reopen() as file: {'pass' if trigger else 'write(file, 2, 3)'}", *ARCHIVE)
     expect(ended.code != 0, "exit code 0, and the archive has neither of the file's records")
+    assert "would leave a gap in the archive" in ended.err
+    accepting = (*ARCHIVE, "--archive-options", "--accept-missed-before 2")
+    launch("reopen().close()", *accepting).must()

@@ -1,20 +1,29 @@
 """A program that closes its files and ends with 0 has all its records saved.
 
-The workers of `with multiprocessing.Pool()` each write a file whose last record lacks v, close it
-and return their results. The pool ends its idle workers with SIGTERM, as it always does, and the
-program ends with 0. Each worker's last record is dropped, and the launch fails with "closed as its
-program failed". In 0.6.0 all was saved.
-
-Cause: only the process that closed a short record can confirm it (Channel::Confirm).
-
-Rule: the command's success confirms every record that was closed outside an exception or handler.
+That holds for a short last record of a worker that its pool ends with SIGTERM. It does not for that
+of a process that then fails by itself, whatever the command's exit code is.
 """
 
-from lab import Lab, expect, open_bug
-from lab.netcdf_models import firsts, in_stream, launch
+import pytest
+
+from lab import Lab, expect
+from lab.netcdf_models import ARCHIVE, firsts, in_archive, in_stream, launch
+
+CHILD = """
+import multiprocessing
+def member():
+    with create() as file:
+        write(file, 0, 1)
+        write(file, 1, 2, "u")
+    {end}
+child = multiprocessing.Process(target=member)
+child.start()
+child.join()
+{then}
+"""
+TERMINATED = "os.kill(os.getpid(), signal.SIGTERM)"
 
 
-@open_bug("pool_drops_its_workers_closed_records")
 def test_pool_drops_its_workers_closed_records(lab: Lab, trigger: bool) -> None:
     cluster = lab.up("--nodes", 3)
     ended = launch(f"""
@@ -28,3 +37,29 @@ def test_pool_drops_its_workers_closed_records(lab: Lab, trigger: bool) -> None:
     """)
     saved = firsts(in_stream(cluster))
     expect((ended.code, saved) == (0, [1, 2]), f"exit code {ended.code}, and saved {saved}")
+
+
+def test_terminated_workers_record_is_archived_and_continued(lab: Lab) -> None:
+    lab.up("--nodes", 3, name="first")
+    launch(CHILD.format(end=TERMINATED, then="assert child.exitcode == -15"), *ARCHIVE).must()
+    lab.up("--nodes", 3, name="second")
+    launch("with reopen() as file: write(file, len(file['time']), 3)", *ARCHIVE).must()
+    expect(in_archive()[:, 0].tolist() == [1, 2, 3], in_archive())
+
+
+def test_parent_reads_its_terminated_workers_record(lab: Lab) -> None:
+    lab.up("--nodes", 3)
+    reads = "print([netCDF4.Dataset('his.nc')[name][:].max() for name in ('u', 'depth')] == [2, 5])"
+    ended = launch(CHILD.format(end=TERMINATED, then=reads))
+    expect((ended.code, ended.text.strip()) == (0, "True"), ended)
+
+
+@pytest.mark.parametrize(
+    ("end", "then"),
+    [("crash()", ""), ("os._exit(1)", ""), ("crash()", "reopen().close()"), (TERMINATED, "1 / 0")],
+)
+def test_short_record_of_a_failure_is_not_delivered(lab: Lab, end: str, then: str) -> None:
+    cluster = lab.up("--nodes", 3)
+    ended = launch(CHILD.format(end=end, then=then))
+    saved = firsts(in_stream(cluster))
+    expect(ended.code != 0 and saved == [1], f"exit code {ended.code}, and saved {saved}")
