@@ -166,6 +166,10 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
     return;
   }
   if (awaiting_pong_) lull_.Note(silence_.length(), loop_.Now());
+  if (awaiting_pong_ && voice_) {
+    const Instant arrived = connection_->channel().LastArrival();
+    voice_->delay().Note(arrived - pinged_at_, pinged_at_ <= dialled_at_, arrived);
+  }
   awaiting_pong_ = false;
   if (pong.healthy || !pong.awaiting.empty()) awaited_ = pong.awaiting;
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
@@ -257,10 +261,10 @@ Status GatewayLink::Dial() {
   io::Receiver& user = *this;
   connection_ = std::make_unique<GatewayConnection>(
       wire::DialAnyCard(loop_, address_, cards, turn_++, credentials()), user);
-  dialled_at_ = loop_.Now();
   silence_.ForgetChannel();
   if (voice_) voice_->NoteUnanswered();
   SendPing();
+  dialled_at_ = pinged_at_;
   return {};
 }
 
@@ -338,6 +342,7 @@ void GatewayLink::SendPing(std::vector<wire::Word> words) {
   awaiting_pong_ = true;
   witnessed_at_.reset();
   silence_.End();
+  excuse_.Renew();
 }
 
 std::uint64_t GatewayLink::View() const {
@@ -423,8 +428,9 @@ void GatewayLink::Tick(Duration period) {
 // Silence is counted in planned ticks, so a stall of this process is not held against the node.
 void GatewayLink::Watch(Duration period) {
   const Instant now = loop_.Now();
-  const Duration silence =
-      silence_.Listen(&connection_->channel(), std::min(period, now - pinged_at_));
+  const Duration queued = in_crowd_ ? voice_->delay().At(now) : Duration();
+  const Duration silence = silence_.Listen(
+      &connection_->channel(), excuse_.Deduct(std::min(period, now - pinged_at_), queued));
   if (!awaiting_pong_) {
     if (now - patience_changed_at_ > kPatienceHalfLife) {
       patience_ = std::max(patience_ / 2, kLeastPatience);

@@ -181,6 +181,7 @@ class GatewayLink final : private io::Receiver {
   bool awaiting_pong_ = false;
   std::string awaited_;                  // Why the cluster has no leader, as a node last said.
   io::Silence silence_;                  // Since the ping.
+  io::Excuse excuse_;
   std::optional<Instant> witnessed_at_;  // When another node first answered in that silence.
   Duration witness_took_{};
   Duration patience_;

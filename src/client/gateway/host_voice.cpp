@@ -11,7 +11,7 @@ namespace sluice::client {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in HostVoice::Memory.
-constexpr int kVoiceVersion = 3;
+constexpr int kVoiceVersion = 4;
 constexpr std::size_t kVoiceSlots = 2048;
 constexpr Duration kSlotLapse = 2s;
 // Two pings fall within each idle tick, so one may be lost.
@@ -68,6 +68,7 @@ struct HostVoice::Memory {
   std::atomic<std::uint64_t> crowd;
   std::atomic<std::uint64_t> view;  // The last that came from a gateway.
   std::atomic<std::uint64_t> used;  // No later slot is.
+  io::QueueDelay delay;
   alignas(64) std::array<Slot, kVoiceSlots> slots;
 };
 
@@ -133,6 +134,8 @@ Instant HostVoice::SpokenForAt() const {
   const Instant at = HasSlot() ? slot_->spoken_for_at.load() : Instant::min();
   return at <= loop_.Now() ? at : Instant::min();
 }
+
+io::QueueDelay& HostVoice::delay() { return memory_.delay; }
 
 void HostVoice::NoteView(std::uint64_t view) { memory_.view = view; }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/loop.h"
+#include "io/queue_delay.h"
 #include "wire/client_messages.h"
 #include "wire/handshake.h"
 
@@ -37,6 +38,9 @@ class HostVoice {
   // heard nothing for `unheard`. The clients share a budget, since where all wait, load is the
   // cause.
   [[nodiscard]] bool MayWatch(Duration waited, Duration unheard);
+
+  // By the pings of all.
+  [[nodiscard]] io::QueueDelay& delay();
 
   // The words for a ping that this client is to send now. None if it is not its turn.
   [[nodiscard]] std::vector<wire::Word> TakeWords();

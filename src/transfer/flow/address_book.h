@@ -1,6 +1,7 @@
 // The IPv4 addresses that a host's ranks have found behind nodes' names, so that the host looks
 // each name up about once, and not once for every rank. See journal/first-step.md. Likewise
-// the ways to nodes that have failed, so that not every rank waits for a dead card.
+// the ways to nodes that have failed, so that not every rank waits for a dead card, and the
+// delay on all ways.
 //
 // A wrong entry costs one failed connection: the handshake and each reply say who is answering.
 #pragma once
@@ -9,6 +10,7 @@
 #include <atomic>
 
 #include "base/striping.h"
+#include "io/queue_delay.h"
 
 namespace sluice::transfer {
 
@@ -20,6 +22,7 @@ class AddressBook {
     // Half of the name's hash, then the address.
     std::array<std::atomic<std::uint64_t>, kMaxNodes> numbers;
     std::array<std::atomic<std::uint16_t>, kMaxNodes> failed_ways;  // A bit for each.
+    io::QueueDelay delay;
   };
 
   AddressBook() = default;
@@ -34,6 +37,9 @@ class AddressBook {
   // `way` is a place in io::WaysTo's list.
   [[nodiscard]] bool HasFailed(NodeId node, std::size_t way) const;
   void NoteFailed(NodeId node, std::size_t way, bool failed) const;
+
+  // Null if the book keeps nothing.
+  [[nodiscard]] io::QueueDelay* delay() const { return entries_ ? &entries_->delay : nullptr; }
 
  private:
   Entries* entries_ = nullptr;

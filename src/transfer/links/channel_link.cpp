@@ -35,6 +35,7 @@ void ChannelLink::Tell(Request request) {
   if (std::holds_alternative<wire::DataPing>(request)) {
     if (sent_.contains(ping_id_)) return;
     ping_id_ = next_id_;
+    excuse_.Renew();
   }
   const std::uint64_t id = next_id_++;
   sent_.emplace(id, Entry{});
@@ -92,6 +93,8 @@ void ChannelLink::Shun() {
 
 Duration ChannelLink::Listen(Duration awake) {
   if (silence_.length() >= io::kLeastJam && channel_ && io::WaitsAtCard(*channel_)) silence_.End();
+  if (const io::QueueDelay* const delay = observer_.addresses().delay())
+    awake = excuse_.Deduct(awake, delay->At(loop_.Now()));
   silence_.Listen(channel_.get(), awake);
   const auto leaving = FirstLeaving();
   for (const auto first : {leaving, FirstLanding()}) {
@@ -100,6 +103,7 @@ Duration ChannelLink::Listen(Duration awake) {
     }
   }
   if (!busy() || leaving != sent_.end()) silence_.End();
+  if (silence_.length() == 0s) excuse_.Renew();
   return silence_.length();
 }
 
@@ -219,6 +223,9 @@ void ChannelLink::Deliver(const wire::DataReply& reply) {
   if (!on_this_host_) on_this_host_ = channel_->PeerIsOnThisHost();
   Reply answer{reply.outcome, reply.from, {}, reply.stand_in, *on_this_host_, way_.card};
   (entry.awaited_connection ? answer.first_trip : answer.round_trip) = RoundTripOf(entry, reply);
+  io::QueueDelay* const delay = observer_.addresses().delay();
+  if (const auto& trip = answer.round_trip ? answer.round_trip : answer.first_trip; trip && delay)
+    delay->Note(trip->whole, entry.awaited_connection, channel_->LastArrival());
   if (std::exchange(unnoted_, false)) observer_.addresses().Note(node_, way_.to, channel_->Peer());
   if (!entry.unsent_body.expired()) Disconnect();
   observer_.OnReply(node_);

@@ -80,6 +80,7 @@ class ChannelLink final : public Link, io::Receiver {
   Entries failed_;                          // About to be told so.
   std::optional<wire::DataReply> landing_;  // Its body is arriving.
   io::Silence silence_;
+  io::Excuse excuse_;
   std::uint64_t pushed_bytes_ = 0;     // Of all bodies ever sent,
   std::uint64_t delivered_bytes_ = 0;  // and those known to have arrived, or given up.
   bool had_backlog_ = false;           // At the last look,

@@ -163,5 +163,22 @@ TEST(BusyHost, RanksThatWaitSoonLeaveASilentGateway) {
   }
 }
 
+// Its ranks all send at once, so the last of them wait for half a second or more.
+TEST(BusyHost, AQueueBeyondItCostsNoConnection) {
+  for (const std::uint64_t bytes_per_s : {512 * kKiB, 256 * kKiB}) {
+    BusyHost host;
+    Network& network = host.world.network();
+    const auto bytes_of = [&](Step step) {
+      const std::uint64_t before = network.SentBytes("host");
+      host.Finish(host.StartPuts(step));
+      return network.SentBytes("host") - before;
+    };
+    const std::uint64_t needed = bytes_of(1);
+    network.SetLink("host", {.bytes_per_s = bytes_per_s, .queues_beyond_host = true});
+    EXPECT_LT(bytes_of(2), needed * 5 / 4) << bytes_per_s;
+    EXPECT_FALSE(host.AnyIsBlamedWithin(1s));
+  }
+}
+
 }  // namespace
 }  // namespace sluice::sim
