@@ -38,6 +38,7 @@ struct Ping {
   std::vector<HoldUp> held_up{};
   bool bare = false;  // It only renews the lease, and says nothing of the writers.
   std::optional<std::vector<Token>> pins{};  // All that the client has, or is asking for.
+  bool in_crowd = false;                     // It learns from its neighbours which nodes are slow.
   // From its host's clients, and from itself a moment ago: see client/gateway/host_voice.h.
   std::vector<Word> words{};
 };
@@ -81,7 +82,8 @@ struct Request {
 };
 
 // A changed ClusterMap is sent, with id 0, ahead of any reply that could depend on it, and a
-// changed Shunning at once. An Error with id 0 refuses the client, which then hangs up.
+// changed Shunning at once. For a client in a crowd, that too waits for a reply, unless it is about
+// silent nodes. An Error with id 0 refuses the client, which then hangs up.
 struct Reply {
   using Growable = void;
   using What =

@@ -134,7 +134,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     CopyWayToVoters();
   } else if (auto* shunning = std::get_if<wire::Shunning>(&reply->what)) {
     Adopt(std::move(*shunning));
-    if (voice_) voice_->NoteView(View());
+    if (voice_) voice_->NoteView(View(), shunning_);
   } else if (const auto asked = asked_.extract(reply->id)) {
     active_at_ = loop_.Now();
     SpareQuickTick();
@@ -175,7 +175,7 @@ void GatewayLink::OnPong(const wire::Pong& pong) {
   slack_ = std::clamp<Timeout>(pong.slack, 0ms, 1min);
   voter_calls_.NoteGatewaysAnswer(pong);
   if (voice_ && pong.healthy) {
-    voice_->NoteView(View());
+    voice_->NoteView(View(), shunning_);
     voice_->NoteAnswered(connection_->channel().LastArrival());
   } else if (voice_) {
     voice_->NoteUnanswered();
@@ -336,6 +336,7 @@ void GatewayLink::SendPing(std::vector<wire::Word> words) {
   wire::Ping ping = hooks_.ping();
   ping.words = std::move(words);
   ping.attached = ever_answered_;
+  ping.in_crowd = pinged_in_crowd_ = in_crowd_;
   ping.seen = seen_;
   (void)Send(kUnasked, {}, std::move(ping));
   pinged_at_ = loop_.Now();
@@ -346,8 +347,7 @@ void GatewayLink::SendPing(std::vector<wire::Word> words) {
 }
 
 std::uint64_t GatewayLink::View() const {
-  std::uint64_t view =
-      HashOf(map_.era, map_.version, shunning_.version.first, shunning_.version.second);
+  std::uint64_t view = HashOf(map_.era, map_.version, shunning_.version.first);
   for (const NodeId voter : voter_calls_.voters()) view = HashOf(view, voter);
   return view;
 }
@@ -359,6 +359,7 @@ void GatewayLink::JoinInWithHost(Duration period, Duration late) {
   spoken_for_ = false;
   in_crowd_ = voice_ && voice_->Attend();
   if (!in_crowd_) return;
+  if (auto news = voice_->NewsFor(View(), shunning_)) Heed(*std::move(news));
   if (voice_->WantsWord()) voice_->Leave(WordOf(hooks_.ping()));
   // While this process did not run, it left no word, and the voice is not to blame for that.
   const Instant planned = now - std::min(late, kLongestLeaseGap);
@@ -379,9 +380,10 @@ void GatewayLink::PingIfDue() {
     return;
   }
   std::vector<wire::Word> words = voice_->TakeWords();
-  const bool has_cause = voice_->HasCauseToPing(pinged_at_, View());
+  const bool has_cause = voice_->HasCauseToPing(pinged_at_, View(), shunning_);
   if (!words.empty() ||
-      (may_be_due && (!spoken_for_ || has_cause || voice_->OwesOwnPing(pinged_at_))) ||
+      (may_be_due &&
+       (!spoken_for_ || !pinged_in_crowd_ || has_cause || voice_->OwesOwnPing(pinged_at_))) ||
       (waits &&
        (has_cause || voice_->MayWatch(now - active_at_, now - std::max(active_at_, pinged_at_))))) {
     SendPing(std::move(words));

@@ -79,7 +79,7 @@ class GatewayLink final : private io::Receiver {
   // Dead or removed, by the map.
   [[nodiscard]] bool IsGone(NodeId node) const;
   [[nodiscard]] bool AnyIsGone() const { return any_is_gone_; }
-  // What it knows of the nodes' health and roles, in short.
+  // What it knows of the nodes' states and roles, in short.
   [[nodiscard]] std::uint64_t View() const;
   // Whether its host has enough clients for them to share their messages.
   [[nodiscard]] bool in_crowd() const { return in_crowd_; }
@@ -172,6 +172,7 @@ class GatewayLink final : private io::Receiver {
   std::optional<HostVoice> voice_;
   bool in_crowd_ = false;  // Both as of the last tick.
   bool spoken_for_ = false;
+  bool pinged_in_crowd_ = false;
   Instant spoken_for_at_ = Instant::min();
 
   Instant active_at_;  // The last request or reply.
@@ -179,8 +180,8 @@ class GatewayLink final : private io::Receiver {
   Instant scouted_at_;
   Instant heard_at_ = loop_.Now();
   bool awaiting_pong_ = false;
-  std::string awaited_;                  // Why the cluster has no leader, as a node last said.
-  io::Silence silence_;                  // Since the ping.
+  std::string awaited_;  // Why the cluster has no leader, as a node last said.
+  io::Silence silence_;  // Since the ping.
   io::Excuse excuse_;
   std::optional<Instant> witnessed_at_;  // When another node first answered in that silence.
   Duration witness_took_{};

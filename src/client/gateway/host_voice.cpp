@@ -69,6 +69,8 @@ struct HostVoice::Memory {
   std::atomic<std::uint64_t> view;  // The last that came from a gateway.
   std::atomic<std::uint64_t> used;  // No later slot is.
   io::QueueDelay delay;
+  std::atomic<std::uint64_t> shunning_count;  // Of its version, even if it is too long to be here.
+  SharedText<std::pair<std::uint64_t, wire::Shunning>, 2 * kKiB> shunning;  // With its view.
   alignas(64) std::array<Slot, kVoiceSlots> slots;
 };
 
@@ -137,13 +139,28 @@ Instant HostVoice::SpokenForAt() const {
 
 io::QueueDelay& HostVoice::delay() { return memory_.delay; }
 
-void HostVoice::NoteView(std::uint64_t view) { memory_.view = view; }
+// Also over a later one, which the next speaker puts back. So nothing wrong can stay.
+void HostVoice::NoteView(std::uint64_t view, const wire::Shunning& shunning) {
+  if (memory_.view == view && memory_.shunning_count == shunning.version.second) return;
+  memory_.shunning.Write({view, shunning});
+  memory_.shunning_count = shunning.version.second;
+  memory_.view = view;
+}
+
+std::optional<wire::Shunning> HostVoice::NewsFor(std::uint64_t view,
+                                                 const wire::Shunning& own) const {
+  if (memory_.shunning_count <= own.version.second) return std::nullopt;
+  auto posted = memory_.shunning.Read();
+  return posted && posted->first == view ? std::optional(std::move(posted->second)) : std::nullopt;
+}
 
 void HostVoice::NoteSilentGateway() { memory_.met_silence_at = loop_.Now(); }
 
-bool HostVoice::HasCauseToPing(Instant pinged_at, std::uint64_t view) const {
+bool HostVoice::HasCauseToPing(Instant pinged_at, std::uint64_t view,
+                               const wire::Shunning& own) const {
   const Instant met_silence_at = memory_.met_silence_at;
-  return memory_.view != view || (pinged_at < met_silence_at && met_silence_at <= loop_.Now());
+  return memory_.view != view || memory_.shunning_count > own.version.second ||
+         (pinged_at < met_silence_at && met_silence_at <= loop_.Now());
 }
 
 // Each has its own moment in the period, so that the host tries some gateway all the time.

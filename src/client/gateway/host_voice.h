@@ -26,12 +26,17 @@ class HostVoice {
   // When a node with a leader last answered a ping that had this client's word.
   [[nodiscard]] Instant SpokenForAt() const;
 
-  // `view` sums up what a client knows of the cluster. This one's is from its gateway just now.
-  void NoteView(std::uint64_t view);
+  // `view` sums up what a client knows of the cluster, but for changes to `shunning` within a term.
+  // This one has both from its gateway just now.
+  void NoteView(std::uint64_t view, const wire::Shunning& shunning);
+  // A later list than `own`, from a neighbour with the same view.
+  [[nodiscard]] std::optional<wire::Shunning> NewsFor(std::uint64_t view,
+                                                      const wire::Shunning& own) const;
   // The host may be cut off from other nodes too, so all try theirs now.
   void NoteSilentGateway();
   // Whether one that last pinged then may have missed news, or lost its own way to its gateway.
-  [[nodiscard]] bool HasCauseToPing(Instant pinged_at, std::uint64_t view) const;
+  [[nodiscard]] bool HasCauseToPing(Instant pinged_at, std::uint64_t view,
+                                    const wire::Shunning& own) const;
   // Whether it is to try that way in any case.
   [[nodiscard]] bool OwesOwnPing(Instant pinged_at) const;
   // Whether it may ask its gateway for a sign of life, having waited that long for an answer, and

@@ -12,7 +12,7 @@
 
 namespace sluice::client {
 
-template <class T>
+template <class T, std::size_t kMostBytes = 192>
 class SharedText {
  public:
   // False if it is too long.
@@ -43,7 +43,7 @@ class SharedText {
   [[nodiscard]] std::size_t size() const { return length_; }
 
  private:
-  using Text = std::array<std::uint64_t, 24>;
+  using Text = std::array<std::uint64_t, kMostBytes / sizeof(std::uint64_t)>;
 
   std::atomic<std::uint64_t> sum_;
   std::atomic<std::uint64_t> length_;

@@ -60,6 +60,7 @@ class ControlPort::Connection final : public io::Receiver {
     return silence_.Listen(channel_.get(), kTickPeriod) > kStallPatience;
   }
 
+  [[nodiscard]] bool in_crowd() const { return in_crowd_; }
   [[nodiscard]] std::string Host() const { return channel_->Peer().host; }
   // For longer than a client that runs, unless it is held back.
   [[nodiscard]] bool Unheard() const {
@@ -220,6 +221,7 @@ class ControlPort::Connection final : public io::Receiver {
 
   void Serve(std::uint64_t id, const wire::Ping& ping, Instant /*deadline*/) {
     session_ = ping.session;
+    if (!ping.bare) in_crowd_ = ping.in_crowd;
     const auto kept = ping.words | std::views::take(kLongMessageBytes / sizeof(SessionId)) |
                       std::views::transform(&wire::Word::session);
     neighbours_.assign(kept.begin(), kept.end());
@@ -343,6 +345,7 @@ class ControlPort::Connection final : public io::Receiver {
   std::uint64_t accounted_bytes_ = 0;  // As of the last LongMessageArrives,
   bool ended_one_ = false;             // and whether a message has been whole since.
   bool client_ = false;
+  bool in_crowd_ = false;
   bool refused_ = false;
   // What the client has seen of the ledger, until this one is known to have taken that in.
   std::optional<core::Landmark> unattested_;
@@ -402,7 +405,15 @@ void ControlPort::Tick() {
 }
 
 void ControlPort::Announce() {
-  for (const auto& [serial, connection] : connections_) connection->Update();
+  const wire::Shunning& shunning = parts_.feed.shunning();
+  std::uint64_t gist = shunning.version.first;
+  for (const wire::Verdict& verdict : shunning.verdicts) {
+    if (verdict.ailment == Ailment::kSilent) gist = HashOf(gist, verdict.node.node);
+  }
+  const bool is_urgent = std::exchange(announced_to_all_, gist) != gist;
+  for (const auto& [serial, connection] : connections_) {
+    if (is_urgent || !connection->in_crowd()) connection->Update();
+  }
 }
 
 std::optional<Error> ControlPort::RefusalOf(const wire::Ping& first) {

@@ -42,7 +42,7 @@ class ControlPort {
   // Hangs up on callers that hold what others wait for: a place on a full port, without having
   // become peers or clients in time, or the memory of a long message that has stopped moving.
   void Tick();
-  // Tells every client which nodes are shunned now.
+  // Tells the clients which nodes are shunned now, but for those who will hear it from a neighbour.
   void Announce();
   // The clients heard from since the last call.
   [[nodiscard]] wire::Heartbeat TakeLeases();
@@ -71,6 +71,7 @@ class ControlPort {
   Pace warnings_;
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
+  std::uint64_t announced_to_all_ = 0;         // Sums up the term and the silent nodes.
   std::uint64_t serial_ = 0;
   Intake intake_;
   std::set<std::uint64_t> held_back_;          // The connections whose long requests wait,

@@ -163,6 +163,34 @@ TEST(BusyHost, RanksThatWaitSoonLeaveASilentGateway) {
   }
 }
 
+TEST(BusyHost, OneRankHearsForAllWhichNodesAreSlow) {
+  BusyHost host;
+  Network& network = host.world.network();
+  const auto heard_in = [&](Duration duration) {
+    const auto sum = [&] {
+      std::uint64_t messages = 0;
+      for (const Machine& machine : host.cluster.machines())
+        messages += network.Messages(machine.address, "host", kControlPort);
+      return messages;
+    };
+    const std::uint64_t before = sum();
+    host.Pass(duration);
+    return sum() - before;
+  };
+  const Machine& slow = host.AFollower();
+  network.SetLink(slow.address, {.latency = 20ms});
+  host.Pass(4s);
+  EXPECT_LT(host.Finish(host.StartPuts(1)), 20ms);
+  const std::uint64_t usual = heard_in(8s);
+  ASSERT_GT(usual, 0);
+  // It is first said to be mending, and then taken back.
+  network.SetLink(slow.address, {});
+  const std::uint64_t with_news = heard_in(8s);
+  EXPECT_EQ(host.users[0].GetStatus().nodes[slow.id].ailment, Ailment::kNone);
+  // Each that pings is still told along with its pong, in the same packet.
+  EXPECT_LT(with_news, usual + 3 * kBusyRanks / 2);
+}
+
 // Its ranks all send at once, so the last of them wait for half a second or more.
 TEST(BusyHost, AQueueBeyondItCostsNoConnection) {
   for (const std::uint64_t bytes_per_s : {512 * kKiB, 256 * kKiB}) {
