@@ -209,6 +209,7 @@ So load alone finds almost nothing, as before. Holding the nodes too mostly find
 | `moved_files_are_called_lost` and `repeat_waits_for_repair_of_other_step` passed, though their bugs are open | The step had left out a node that was shunned. One now moves all nodes' files, and the other puts until a step is on all three | The tests' |
 | `fourth_vote_exposes_one_site` passed, in two runs of six | The bug is a state that lasts a moment, so it is marked `by_chance` | The test's |
 | `rewind_after_salvage` was told of no loss | Its full disk had stopped two copies of the ledger, and the third went on. `FullDisk.fill` had waited for one call to time out, and now waits until every voter says that it cannot write | The harness's |
+| `history.membership` wanted `data_lost`, and got `rewound` | The stream was closed at the reboot and kept its steps, so it owed no word. The checker knew that rule, and forgot it when a rewind reopened the stream before the reader called again. It now remembers, and passes the same record | The check's |
 | By reading: a test stopped a conversion when it saw its draft, and three took a leader from a status that need have none | A preloaded `open` now stops it there, and `leader()` waits | The tests' |
 | `follower_calls_sound_archive_damaged` ran out of 600 s with slow syncs | It was in its ninth round of twelve, each with thousands of syncs. It takes 60 to 100 s otherwise | Unchanged |
 | `queued_gets_overrun_their_timeout` had 8 of 600 gets left after 90 s, with clients held and a load of 400 | A timeout leaves out the client's own stalls | Taken for the load's, and unchanged |

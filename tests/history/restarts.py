@@ -113,11 +113,19 @@ class Model:
         elif call.op == "close":
             self._closed = self._closed or (era if call.may_take_effect else None)
         elif call.op == "rewind":
-            self._closed = None if call.ok else self._closed
+            if call.ok:
+                self._reopen(era)
             self._rewind_is_news, self._last_rewind = True, era
             for number, attempt in self._steps.items():
                 attempt.owed &= number < step
             self._rewinds = range(self._rewinds.start + call.ok, self._rewinds.stop + 1)
+
+    def _reopen(self, era: Era) -> None:
+        """The disasters that found the stream closed stay no news to its reader."""
+        reader, closed = self._reader, self._closed
+        if reader and closed and not self._disasters.surely(reader, closed, "voters"):
+            self._reader = Era(reader.least, era.most)
+        self._closed = None
 
     def _may_be_lost(self, attempt: Attempt | None, era: Era) -> bool:
         if attempt is None:

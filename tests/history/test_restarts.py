@@ -173,6 +173,34 @@ class RebootTest(Restarts):
         assert not self.violations()
 
 
+class ReopenedStreamTest(Restarts):
+    """A stream is closed when all hosts reboot, and is rewound before its reader calls again."""
+
+    def setUp(self) -> None:
+        self.events = {
+            "attach": call("attach"),
+            "put 0": call("put", value="zero"),
+            "next 0": call("next"),
+            "get 0": call("get", value="zero"),
+            "release 0": call("release"),
+            "close": call("close"),
+            "disaster": {"type": "disaster", "loses": ["voters"]},
+            "recovered": {"type": "recovered"},
+            "rewind": call("rewind"),
+            "told": call("next", "rewound"),
+        }
+
+    def test_only_a_stream_that_was_closed_need_tell_of_no_loss(self) -> None:
+        self.assert_rejects(("close", None), ("told", {"code": "end_of_stream"}))
+
+    def test_a_later_disaster_is_news(self) -> None:
+        told = self.events.pop("told")
+        self.events["again"] = self.events["disaster"]
+        self.events["recovered again"] = self.events["recovered"]
+        self.events["told"] = told
+        assert self.violations()
+
+
 class CutOffAbortTest(Restarts):
     """Every host reboots while a step on flash is being aborted."""
 
