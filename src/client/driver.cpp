@@ -269,6 +269,7 @@ bool Driver::Await(Slot& slot, bool interruptible, const std::atomic<bool>& enou
 void Driver::Drive(Lock& lock, Duration limit) {
   driving_ = true;
   told_ = false;
+  voice_.NoteTurn();
   lock.unlock();
   const bool sound = Turn(limit);
   const bool awaiting_pong = session_->AwaitingPong();
@@ -279,6 +280,7 @@ void Driver::Drive(Lock& lock, Duration limit) {
   turned_at_ = loop_->Now();
   periods_in_turn_ = 0;
   way_to_voters_ = session_->way_to_voters();
+  voice_ = session_->voice_for_keeper();
   progress_.notify_all();
 }
 
@@ -318,6 +320,7 @@ void Driver::RunInBackground() {
 void Driver::KeepLeases() {
   Lock lock(mutex_);
   while (!stopping_ && !broken_) {
+    voice_.NoteKeeper();
     const bool work = background_calls_ > 0 ? starved_ : told_ || awaiting_pong_;
     if (work && !driving_ && blocked_callers_ == 0) {
       Drive(lock, kIdlePeriod);
@@ -329,21 +332,28 @@ void Driver::KeepLeases() {
       if (unattended && now - turned_at_ > kStarvedAfter) starved_until_ = now + kStarvedFor;
       starved_ = now < starved_until_;
       if (!driving_ && (!unattended || starved_)) Drive(lock, {});
-      if (driving_ && ++periods_in_turn_ >= kPeriodsOfLongTurn) RenewUntilTurnEnds(lock);
+      if (driving_) NotePeriodInTurn(lock, now);
       HandOver();
     }
   }
 }
 
+// The neighbours have a period in which to speak for it.
+void Driver::NotePeriodInTurn(Lock& lock, Instant now) {
+  if (++periods_in_turn_ < kPeriodsOfLongTurn - 1 || voice_.LeaveWord(now)) return;
+  if (periods_in_turn_ >= kPeriodsOfLongTurn) RenewUntilTurnEnds(lock);
+}
+
 void Driver::RenewUntilTurnEnds(Lock& lock) {
   const std::shared_ptr<const WayToVoters> way = way_to_voters_;
   if (!way) return;
+  const HostVoice::ForKeeper voice = voice_;
   const auto same_turn = [this] {
     const Lock again(mutex_);
     return periods_in_turn_ > 0;
   };
   lock.unlock();
-  RenewWhile(same_turn, session_->id(), *way);
+  RenewWhile(same_turn, session_->id(), *way, voice);
   lock.lock();
 }
 

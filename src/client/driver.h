@@ -175,6 +175,7 @@ class Driver {
   void RunInBackground();
   void KeepLeases();
   // The keeper cannot take the loop from a thread that is held in the middle of a turn.
+  void NotePeriodInTurn(Lock& lock, Instant now);
   void RenewUntilTurnEnds(Lock& lock);
 
   std::string cluster_file_;
@@ -211,6 +212,7 @@ class Driver {
   Instant turned_at_;
   int periods_in_turn_ = 0;  // The keeper's that have ended, so a suspension counts as one.
   std::shared_ptr<const WayToVoters> way_to_voters_;
+  HostVoice::ForKeeper voice_;
   bool starved_ = false;
   Instant starved_until_;
   io::Thread background_;

@@ -80,6 +80,9 @@ class Session : private SessionBasis, public Writing, public Reading, public Adm
   [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
     return liaison.gateway().way_to_voters();
   }
+  [[nodiscard]] HostVoice::ForKeeper voice_for_keeper() const {
+    return liaison.gateway().voice_for_keeper();
+  }
 
  private:
   [[nodiscard]] wire::Ping TakePing();

@@ -41,6 +41,8 @@ struct Ping {
   bool in_crowd = false;                     // It learns from its neighbours which nodes are slow.
   // From its host's clients, and from itself a moment ago: see client/gateway/host_voice.h.
   std::vector<Word> words{};
+  // Its host's clients that live, though their loops stand still. Their renewals are bare.
+  std::vector<SessionId> late{};
 };
 struct Pong {
   using Growable = void;

@@ -1,4 +1,6 @@
 // A client's thread stands still in the middle of a turn of its loop, as on a crowded core.
+#include <sched.h>
+
 #include <future>
 
 #include "client/driver.h"
@@ -47,9 +49,20 @@ TEST_F(HeldThread, CostsAProducerNoLease) {
   EXPECT_TRUE(FailsWith(opened, Code::kNotYet));
 }
 
-// An open bug: journal/bugs/starved_rank_is_called_incomplete.md. The reader should be told
-// kNotYet here too, so this fails once that is mended.
-TEST_F(HeldThread, StillCostsTheLeaseIfItIsTheKeeper) {
+// To its neighbours, a keeper that spins looks just like one that waits for a core.
+TEST_F(HeldThread, CostsNoLeaseIfItIsTheKeeperAndWantsACore) {
+  const Status opened =
+      OpenWhileHeld(8s, [](client::Driver& driver, const std::shared_future<void>& freed) {
+        driver.Tell([freed](client::Session& /*session*/) {
+          while (freed.wait_for(0s) != std::future_status::ready) sched_yield();
+        });
+        return std::shared_ptr<client::Driver::Slot>();
+      });
+  EXPECT_TRUE(FailsWith(opened, Code::kNotYet));
+}
+
+// And one that is blocked, like one whose process is frozen, which must be reported.
+TEST_F(HeldThread, CostsTheLeaseIfItIsTheKeeperAndIsBlocked) {
   const Status opened =
       OpenWhileHeld(kPatience, [](client::Driver& driver, const std::shared_future<void>& freed) {
         driver.Tell([freed](client::Session& /*session*/) { freed.wait(); });

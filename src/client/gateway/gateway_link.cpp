@@ -32,6 +32,8 @@ constexpr Duration kLeastStay = 250ms;
 
 // So that a short job or command shares no memory.
 constexpr Duration kAgeOfJoining = 1s;
+// One whose first answer took this long may be short of a core, and so joins at once.
+constexpr Duration kSlowStart = 100ms;
 
 constexpr std::size_t kFailuresBeforeRereading = 3;
 constexpr std::size_t kSilencesBeforeScouting = 2;
@@ -112,6 +114,7 @@ io::Landing GatewayLink::OnHead(ByteView head, std::size_t /*body_bytes*/) {
     OnClosed(*refusal);
     return {};
   }
+  if (!ever_answered_ && loop_.Now() - began_at_ >= kSlowStart) JoinHost();
   if (!std::exchange(ever_answered_, true) && failures_ == 0) {
     patience_ =
         std::clamp(kFirstAnswerMargin * (loop_.Now() - dialled_at_), kLeastPatience, patience_);
@@ -211,6 +214,7 @@ void GatewayLink::CallVotersIfDue(Duration awake) {
   if (!words) return;
   wire::Ping ping = hooks_.ping();
   ping.words = *std::move(words);
+  if (voice_) ping.late = voice_->TakeLate(/*again=*/true);
   voter_calls_.Renew(ping, voter_calls_.WayIn(map_, credentials()));
 }
 
@@ -335,6 +339,7 @@ void GatewayLink::SendPing(std::vector<wire::Word> words) {
   if (voice_) voice_->AddOwnWord(words);
   wire::Ping ping = hooks_.ping();
   ping.words = std::move(words);
+  if (voice_) ping.late = voice_->TakeLate(/*again=*/false);
   ping.attached = ever_answered_;
   ping.in_crowd = pinged_in_crowd_ = in_crowd_;
   ping.seen = seen_;
@@ -352,10 +357,13 @@ std::uint64_t GatewayLink::View() const {
   return view;
 }
 
+void GatewayLink::JoinHost() {
+  if (!voice_) std::ignore = voice_.emplace(loop_, credentials(), session_).Attend();
+}
+
 void GatewayLink::JoinInWithHost(Duration period, Duration late) {
   const Instant now = loop_.Now();
-  if (!voice_ && ever_answered_ && now - began_at_ >= kAgeOfJoining)
-    voice_.emplace(loop_, credentials(), session_);
+  if (ever_answered_ && now - began_at_ >= kAgeOfJoining) JoinHost();
   spoken_for_ = false;
   in_crowd_ = voice_ && voice_->Attend();
   if (!in_crowd_) return;

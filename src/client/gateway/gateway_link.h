@@ -67,6 +67,8 @@ class GatewayLink final : private io::Receiver {
   void MoveOn(std::string_view why);
   // Leaves time for a second node, if the first is silent. With none for a third, it calls several.
   void ConnectWithin(Timeout left);
+  // From now on its neighbours can speak for it. It comes to that by itself after a second.
+  void JoinHost();
   // Takes news of which nodes are shunned, from another node.
   void Heed(wire::Shunning shunning);
   // Another node has just answered what it was asked then.
@@ -96,6 +98,9 @@ class GatewayLink final : private io::Receiver {
   // Null until a node has answered.
   [[nodiscard]] const std::shared_ptr<const WayToVoters>& way_to_voters() const {
     return way_to_voters_;
+  }
+  [[nodiscard]] HostVoice::ForKeeper voice_for_keeper() const {
+    return voice_ ? voice_->for_keeper() : HostVoice::ForKeeper();
   }
 
  private:

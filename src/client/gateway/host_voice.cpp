@@ -5,6 +5,7 @@
 
 #include "base/periods.h"
 #include "client/gateway/shared_text.h"
+#include "client/gateway/standstill.h"
 #include "transfer/flow/board.h"
 
 namespace sluice::client {
@@ -21,6 +22,7 @@ constexpr Duration kWordPeriod = kLeasePeriod / 2;
 constexpr Duration kWordLife = kLongestLeaseGap * 3 / 5;
 // A longer ping would wait for the gateway's memory.
 constexpr std::size_t kMostSpokenBytes = 6 * kKiB;
+constexpr std::size_t kMostLate = 160;
 constexpr std::size_t kLeastCrowd = 8;
 // Sooner than TCP would probe.
 constexpr Duration kOwnPingPeriod = 8s;
@@ -57,6 +59,7 @@ struct HostVoice::Slot {
   std::atomic<Instant> spoken_for_at;
   std::atomic<Instant> called_for_at;
   std::atomic<std::uint64_t> untaken;
+  Standstill standstill;
   SharedText<wire::Word> word;
 };
 
@@ -64,6 +67,9 @@ struct HostVoice::Memory {
   std::atomic<Instant> spoke_at;
   std::atomic<Instant> met_silence_at;
   std::atomic<Instant> counted_at;
+  std::atomic<Instant> sought_late_at;
+  std::atomic<Instant> answered_at;  // By a node with a leader.
+  std::atomic<Instant> keeper_called_at;
   std::atomic<Instant> watched_until;  // The budget is spent up to then.
   std::atomic<std::uint64_t> crowd;
   std::atomic<std::uint64_t> view;  // The last that came from a gateway.
@@ -93,9 +99,11 @@ void HostVoice::ClaimSlot() {
   const Instant now = loop_.Now();
   for (Slot& slot : memory_.slots) {
     Instant ran_at = slot.ran_at;
-    if (slot.session != SessionId{} && io::Within(kSlotLapse, ran_at, now)) continue;
+    const Instant alive_at = std::max(ran_at, slot.standstill.vouched_at());
+    if (slot.session != SessionId{} && io::Within(kSlotLapse, alive_at, now)) continue;
     if (!slot.ran_at.compare_exchange_strong(ran_at, now)) continue;
     slot.untaken = 0;
+    slot.standstill.Clear();
     slot.spoken_for_at = slot.called_for_at = Instant::min();
     slot.session = own_;
     slot_ = &slot;
@@ -108,6 +116,7 @@ bool HostVoice::Attend() {
   if (!HasSlot()) return false;
   const Instant now = loop_.Now();
   slot_->ran_at = now;
+  slot_->standstill.NoteLoopsThread(neighbours_->own_thread());
   const std::uint64_t needed = slot_ - memory_.slots.data() + 1;
   if (memory_.used < needed) memory_.used = needed;
   if (TakeTurn(memory_.counted_at, kWordPeriod, now)) {
@@ -208,7 +217,10 @@ void HostVoice::AddOwnWord(std::vector<wire::Word>& words) {
   if (word) words.push_back(*std::move(word));
 }
 
-void HostVoice::NoteAnswered(Instant at) { Mark(taken_, at); }
+void HostVoice::NoteAnswered(Instant at) {
+  memory_.answered_at = loop_.Now();
+  Mark(taken_, at);
+}
 
 // A word that has been taken may lie in a silent gateway.
 std::optional<std::vector<wire::Word>> HostVoice::TakeWordsForVoters() {
@@ -228,7 +240,67 @@ std::optional<std::vector<wire::Word>> HostVoice::TakeWordsForVoters() {
   return words;
 }
 
-void HostVoice::NoteVotersAnswered() { Mark(taken_to_voters_, loop_.Now()); }
+void HostVoice::NoteVotersAnswered() {
+  memory_.answered_at = loop_.Now();
+  Mark(taken_to_voters_, loop_.Now());
+}
+
+std::vector<SessionId> HostVoice::TakeLate(bool again) {
+  const Instant now = loop_.Now();
+  std::vector<SessionId> late;
+  if (!again && !TakeTurn(memory_.sought_late_at, kSpeakingPeriod / 2, now)) return late;
+  for (Slot& slot : UsedSlots()) {
+    const SessionId session = slot.session;
+    if (session == SessionId{} || session == own_ || late.size() == kMostLate) continue;
+    if (slot.standstill.Vouch(*neighbours_, slot.ran_at, now, again) && slot.session == session) {
+      late.push_back(session);
+    }
+  }
+  return late;
+}
+
+HostVoice::ForKeeper HostVoice::for_keeper() const {
+  return HasSlot() ? ForKeeper(*this, *slot_) : ForKeeper();
+}
+
+bool HostVoice::ForKeeper::HasSlot() const {
+  return slot_ != nullptr && slot_->session == voice_->own_;
+}
+
+void HostVoice::ForKeeper::NoteTurn() const {
+  if (HasSlot()) slot_->standstill.NoteLoopsThread(voice_->neighbours_->own_thread());
+}
+
+void HostVoice::ForKeeper::NoteKeeper() const {
+  if (HasSlot()) slot_->standstill.NoteKeeper(voice_->neighbours_->own_thread());
+}
+
+bool HostVoice::ForKeeper::LeaveWord(Instant now) const {
+  if (!HasSlot()) return false;
+  const bool passed_on = io::Within(kLongestLeaseGap, slot_->standstill.vouched_at(), now) &&
+                         io::Within(kLongestLeaseGap, voice_->memory_.answered_at, now);
+  slot_->standstill.LeaveWord(now);
+  return passed_on;
+}
+
+bool HostVoice::ForKeeper::TakeCall(Instant now, std::vector<SessionId>& late) const {
+  if (!HasSlot()) return true;
+  if (!TakeTurn(voice_->memory_.keeper_called_at, kVoterCallPeriod, now)) return false;
+  late.clear();
+  for (const Slot& slot : voice_->UsedSlots()) {
+    if (&slot != slot_ && slot.standstill.HasWord(now)) late.push_back(slot.session);
+  }
+  return true;
+}
+
+void HostVoice::ForKeeper::NoteVotersAnswered(const std::vector<SessionId>& late,
+                                              Instant now) const {
+  if (late.empty()) return;
+  voice_->memory_.answered_at = now;
+  for (Slot& slot : voice_->UsedSlots()) {
+    if (std::ranges::count(late, slot.session.load()) > 0) slot.standstill.NoteVouchedFor(now);
+  }
+}
 
 void HostVoice::Mark(SpokenFor& clients, Instant at) {
   for (const auto& [slot, session] : std::exchange(clients, {})) {

@@ -16,7 +16,35 @@
 namespace sluice::client {
 
 class HostVoice {
+  struct Slot;
+  struct Memory;
+
  public:
+  // For the keeper's thread, also while another runs the loop, and for one that begins a turn. It
+  // must not outlive the voice. An empty one stands for a client that is alone.
+  class ForKeeper {
+   public:
+    ForKeeper() = default;
+
+    // Both name the calling thread to the neighbours.
+    void NoteKeeper() const;
+    void NoteTurn() const;
+    // For a turn that lasts. True if neighbours have passed the last word on, and are answered.
+    bool LeaveWord(Instant now) const;
+    // Whether it is this keeper's turn to call the voters, and for whom else.
+    [[nodiscard]] bool TakeCall(Instant now, std::vector<SessionId>& late) const;
+    void NoteVotersAnswered(const std::vector<SessionId>& late, Instant now) const;
+
+   private:
+    friend HostVoice;
+    ForKeeper(const HostVoice& voice, Slot& slot) : voice_(&voice), slot_(&slot) {}
+
+    [[nodiscard]] bool HasSlot() const;
+
+    const HostVoice* voice_ = nullptr;
+    Slot* slot_ = nullptr;
+  };
+
   HostVoice(io::Loop& loop, const wire::Credentials& credentials, SessionId own);
 
   // At each tick. False while the host's clients are so few that they send less by themselves.
@@ -59,9 +87,12 @@ class HostVoice {
   [[nodiscard]] std::optional<std::vector<wire::Word>> TakeWordsForVoters();
   void NoteVotersAnswered();
 
+  // Those for whom a ping that is sent now is to make bare renewals: see standstill.h. With `again`,
+  // the last ones may lie in a silent gateway.
+  [[nodiscard]] std::vector<SessionId> TakeLate(bool again);
+  [[nodiscard]] ForKeeper for_keeper() const;
+
  private:
-  struct Slot;
-  struct Memory;
   using SpokenFor = std::vector<std::pair<Slot*, SessionId>>;
 
   [[nodiscard]] bool HasSlot() const;

@@ -8,21 +8,27 @@
 
 namespace sluice::client {
 
-void RenewWhile(const std::function<bool()>& needed, SessionId session, const WayToVoters& way) {
+void RenewWhile(const std::function<bool()>& needed, SessionId session, const WayToVoters& way,
+                const HostVoice::ForKeeper& voice) {
+  constexpr Duration kLookPeriod = kLeasePeriod / 4;
   io::Shortage own;
   const io::Shortage::Scope scope(&own);
   io::Survive([&] {
     const auto created = io::EventLoop::Create();
     if (!created) return;
     io::EventLoop& loop = **created;
-    VoterCalls calls(loop, [] {});
+    std::vector<SessionId> late;
+    VoterCalls calls(loop, [&] { voice.NoteVotersAnswered(std::exchange(late, {}), loop.Now()); });
     Instant due = loop.Now() + RandomPartOf(way.spread, loop);
     while (!own.struck() && needed()) {
-      if (loop.Now() >= due) {
-        calls.Renew(wire::Ping{.session = session, .putting = {}, .bare = true}, way);
-        due = loop.Now() + std::max<Duration>(kLeasePeriod, way.spread);
+      const Instant now = loop.Now();
+      if (now >= due && !voice.LeaveWord(now) && voice.TakeCall(now, late)) {
+        calls.Renew({.session = session, .putting = {}, .bare = true, .late = late}, way);
+        due = now + std::max<Duration>(kLeasePeriod, way.spread);
+      } else if (now >= due) {
+        due = now + kLongestLeaseGap / 2;
       }
-      loop.RunOnce(kTickPeriod);
+      loop.RunOnce(std::min(kLookPeriod, due - now));
     }
   });
 }

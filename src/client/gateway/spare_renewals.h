@@ -4,12 +4,15 @@
 
 #include <functional>
 
+#include "client/gateway/host_voice.h"
 #include "client/gateway/voter_calls.h"
 
 namespace sluice::client {
 
-// Calls the voters, on a loop of its own, for as long as `needed()`. Without the memory or the
-// descriptors for that, it returns early, and the client is none the worse.
-void RenewWhile(const std::function<bool()>& needed, SessionId session, const WayToVoters& way);
+// For as long as `needed()`, it leaves word for its neighbours. While none passes that on, it calls
+// the voters, on a loop of its own. Without the memory or the descriptors for that, it returns
+// early, and the client is none the worse.
+void RenewWhile(const std::function<bool()>& needed, SessionId session, const WayToVoters& way,
+                const HostVoice::ForKeeper& voice);
 
 }  // namespace sluice::client

@@ -46,6 +46,7 @@ wire::StreamCommand Writing::SetWriter(const WriterState& writer, Attachment sta
 Steps<WriterPtr> Writing::OpenWriter(Tries& tries, std::string stream, Rank participant,
                                      WriterTerms terms) {
   tries.Concern(stream);
+  liaison_.gateway().JoinHost();
   auto writer = std::make_shared<WriterState>(WriterState{.stream = stream,
                                                           .participant = participant,
                                                           .token = liaison_.Draw<Token>(),

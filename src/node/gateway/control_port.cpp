@@ -441,6 +441,7 @@ void ControlPort::NoteRenewal(const wire::Ping& ping) {
   };
   std::ranges::for_each(ping.words, note);
   note(ping);
+  std::ranges::copy(ping.late, std::back_inserter(leases_.bare_sessions));
 }
 
 wire::Heartbeat ControlPort::TakeLeases() { return std::exchange(leases_, {}); }

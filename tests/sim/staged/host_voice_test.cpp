@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <ranges>
 
 #include "sim/staged/user.h"
 
@@ -110,6 +111,29 @@ TEST(HostVoice, NobodySpeaksForARankThatHasStopped) {
 
   // Its last word may wait for the next speaker.
   EXPECT_LT(longest_until_blamed(32), longest_until_blamed(4) + 250ms);
+}
+
+TEST(HostVoice, RanksThatOnlyWaitForACoreAreNotBlamedUntilTheyStop) {
+  for (const Rank ranks : {2, 32}) {
+    for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+      SCOPED_TRACE(fmt::format("{} ranks, seed {}", ranks, seed));
+      IdleHost host(seed, ranks);
+      for (User& user : host.users | std::views::drop(1)) user.process().Starve();
+      ASSERT_FALSE(host.AnyLostWithin(host.world.rng().Between(3s, 4s)));
+      // Whether or not it is the gateway of the one that speaks.
+      Process& node = *host.cluster.machines()[host.world.rng().Below(8)].process;
+      node.Pause();
+      ASSERT_FALSE(host.AnyLostWithin(3s));
+      node.Resume();
+      ASSERT_FALSE(host.AnyLostWithin(3s));
+
+      Process& last = host.users.back().process();
+      seed % 3 == 0 ? last.Kill() : seed % 3 == 1 ? last.Pause() : last.loop().Pause();
+      EXPECT_TRUE(host.AnyLostWithin(2500ms));
+      host.Pass(1s);
+      EXPECT_EQ(host.Lost(), 1);
+    }
+  }
 }
 
 TEST(HostVoice, NoRankIsBlamedForSpeakersOrNodesThatPause) {
