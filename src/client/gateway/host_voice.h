@@ -87,8 +87,8 @@ class HostVoice {
   [[nodiscard]] std::optional<std::vector<wire::Word>> TakeWordsForVoters();
   void NoteVotersAnswered();
 
-  // Those for whom a ping that is sent now is to make bare renewals: see standstill.h. With `again`,
-  // the last ones may lie in a silent gateway.
+  // Those for whom a ping that is sent now is to make bare renewals: see standstill.h. With
+  // `again`, the last ones may lie in a silent gateway.
   [[nodiscard]] std::vector<SessionId> TakeLate(bool again);
   [[nodiscard]] ForKeeper for_keeper() const;
 

@@ -30,8 +30,9 @@ bool Standstill::Vouch(io::Neighbours& neighbours, Instant ran_at, Instant now, 
   const bool is_due = !io::Within(kLongestLeaseGap, ran_at, now) &&
                       io::Within(kLongestStandstill, ran_at, now) &&
                       (again || !io::Within(kLeasePeriod, vouched_at_, now));
-  const bool lives = HasWord(now) || (is_due && (WantsACore(neighbours, loops_thread_) ||
-                                                 WantsACore(neighbours, keeper_)));
+  const bool lives =
+      HasWord(now) ||
+      (is_due && (WantsACore(neighbours, loops_thread_) || WantsACore(neighbours, keeper_)));
   if (lives) NoteVouchedFor(now);
   return lives;
 }

@@ -79,11 +79,24 @@ class FixedPartsTest : public Backlog {
     writers_.at(rank) = user().OpenWriter("s", rank, {.run = {"model"}});
     begun_at_.at(rank) = step;
   }
+  // A second loss is covered only once the cluster has got over the first.
+  void RebootOne() {
+    const auto is_protected = [this] {
+      return Must(user().Wait(user().Start(User::kPatience, &client::Session::Glance)))
+          .is_protected;
+    };
+    for (int looks = 0; has_rebooted_ && !is_protected(); ++looks) {
+      ASSERT_LT(looks, 600);
+      world().RunFor(100ms);
+    }
+    has_rebooted_ = true;
+    Reboot({static_cast<NodeId>(Below(3))});
+  }
   void Restart(Step step, Rank rank) {
     const std::size_t made = Below(calls_.size());
     PutCalls(step, rank, made);
     CutShort(rank, CallOf(step, rank, made));
-    if (Below(8) == 0) Reboot({static_cast<NodeId>(Below(3))});
+    if (Below(8) == 0) RebootOne();
     OpenAt(Below(step + 1), rank);
     for (Step earlier = begun_at_.at(rank); earlier < step; ++earlier)
       PutCalls(earlier, rank, calls_.size());
@@ -103,6 +116,7 @@ class FixedPartsTest : public Backlog {
   std::shared_ptr<const client::Schema> schema_;
   std::vector<std::string> calls_;  // The arrays of each. The last seals.
   bool is_listed_ = false;
+  bool has_rebooted_ = false;
   bool aborts_first_ = GetParam() % 2 == 0;
   std::array<std::uint32_t, 4 * kSteps + kCells> cells_of_all_{};
   std::array<User::WriterPtr, kRanks> writers_;
