@@ -10,7 +10,7 @@ a script gives is dropped unseen.
 
 **Fix.** **Open.** The rule that its finder proposes: there is one way to name a launch. A rank that lacks `SLUICE_RUN` cannot tell, so either a
 process in which the variables differ is refused, which warns on the first host, or the manual says that only `sluice run --name` renames. Such a rank
-has exactly the outer launch's environment.
+has exactly the outer launch's environment. No process of Sluice need ever see the inner name, so nothing can refuse it. The manual now says how to rename.
 
 **Test.** `test_inner_run_name_does_not_reach_ranks`, which is expected to fail.
 

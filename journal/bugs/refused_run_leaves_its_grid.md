@@ -8,6 +8,6 @@
 
 **Fix.** To refuse every such put would refuse each right relaunch that gives its grid first. But the ledger has each rank's hash and count of cells in the last complete step, live or remembered. So it refuses the put that brings the rank to as many cells with another hash, or has another shared value. A hash of a part says nothing, so a wrong array still gets in if the rank gives further ones by later puts, or if no step is complete yet. Then the rewind that the refusal advises is needed.
 
-**Test.** `test_refused_run_leaves_its_grid`.
+**Test.** `test_refused_run_leaves_its_grid`. The one for a first step is expected to fail.
 
 **Cost.** A pass over two steps' fixed puts, only for such a put of a second run.
