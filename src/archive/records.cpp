@@ -118,6 +118,7 @@ Json EntryJson(const std::pair<const Step, Index::Entry>& step) {
           {"subscribers", Each(entry.releases, SubscriberJson)},
           {"deliveries", Each(entry.releases, [](const auto& group) { return group.deliveries; })},
           {"limits", Each(entry.releases, LimitsJson)},
+          {"supposed", Each(entry.releases, [](const auto& group) { return group.is_supposed; })},
           {"in_doubt", entry.is_in_doubt},
           {"attempt", OptionalJson(entry.attempt)},
           {"seen_in", OptionalJson(entry.seen_in)}};
@@ -136,6 +137,8 @@ Index::Entry EntryFrom(const Json& json) {
     if (json.contains("deliveries")) {
       entry.releases.back().deliveries = json["deliveries"].at(entry.releases.size() - 1);
     }
+    entry.releases.back().is_supposed =
+        json.contains("supposed") && json["supposed"].at(entry.releases.size() - 1);
     const Json limits =
         json.contains("limits") ? json["limits"].at(entry.releases.size() - 1) : Json();
     if (!limits.is_null()) {

@@ -14,6 +14,7 @@
 #include "client/packed_pieces.h"
 #include "client/put_calls.h"
 #include "client/run_names.h"
+#include "client/worker_names.h"
 #include "client/writing/contents.h"
 #include "protocol/declaration.h"
 
@@ -357,6 +358,9 @@ Result<Reader> Client::OpenWorker(std::string_view stream, std::string_view grou
   worker->handle_->state->role =
       options.stand_by ? wire::ReaderRole::kWorker : wire::ReaderRole::kHastyWorker;
   worker->handle_->state->ranks = 1;  // Workers share one rank.
+  worker->handle_->worker = client::NameWorker(stream, group);
+  worker->handle_->state->worker = worker->handle_->worker->name;
+  worker->handle_->state->has_company = worker->handle_->worker->has_company;
   const auto join = [&](Session& session, Tries& tries) {
     return session.JoinWorkers(tries, std::string(stream), std::string(group));
   };

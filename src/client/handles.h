@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "client/driver.h"
+#include "client/worker_names.h"
 #include "client/writing/put_buffer.h"
 
 namespace sluice::client {
@@ -32,6 +33,7 @@ struct ReaderHandle {
 
   std::shared_ptr<Driver> driver;
   std::shared_ptr<ReaderState> state;
+  std::shared_ptr<const NamedWorker> worker;
 };
 struct StepHandle : Handle<StepState> {
   using Handle::Handle;

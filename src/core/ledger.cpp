@@ -101,6 +101,7 @@ Status Dispatch(StreamContext& context, Epoch epoch, StreamCommand::Action& comm
         } else if constexpr (std::is_same_v<Action, Resume>) {
           context.stream.readers.in_mpi_job |= action.in_mpi_job;
           if (action.script_reads) NoteScriptReads(context.stream, action.consumer);
+          NoteResumed(context.stream, epoch, action);
           return DealToJob(context.state, context.stream, action.consumer.group, action.ranks);
         } else if constexpr (std::is_same_v<Action, Confirm>) {
           // A reader that took the news itself had its size checked then.
@@ -334,7 +335,9 @@ Outcome Ledger::Execute(StreamCommand& command) {
   StreamContext context{state_, entry->first, entry->second};
   const auto* resume = std::get_if<Resume>(&command.action);
   const bool reveals = RevealsLoss(state_, command);
-  const bool acts = reveals || (resume == nullptr && !std::holds_alternative<Sync>(command.action));
+  // A worker that begins may take over what another is owed.
+  const bool acts = reveals || (resume != nullptr ? resume->worker != 0
+                                                  : !std::holds_alternative<Sync>(command.action));
   const bool dormant = added && state_.dormant.Find(command.stream) != nullptr;
   Status room = added && acts ? MakeRoomForNewStream(state_, dormant) : Status();
   while (!room && SkipAfter(state_, command.stream, room.error())) {

@@ -51,8 +51,9 @@ struct GroupReleases {
   std::uint32_t subscriber_ranks = 0;
   // 1 if some rank has opened the step. For workers, how many have had it.
   std::uint32_t deliveries = 0;
-  WorkerLimits limits{};  // Of the last worker that had it,
-  bool overran = false;   // and whether it passed that time.
+  WorkerLimits limits{};     // Of the last worker that had it,
+  bool overran = false;      // and whether it passed that time.
+  bool is_supposed = false;  // No worker is known to have had it.
 };
 
 // A stream that is new here takes the record as its own. One that has a history of its own only

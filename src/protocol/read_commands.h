@@ -8,14 +8,17 @@
 
 namespace sluice::core {
 
-// A call that moves between gateways pins again under a higher `serial`, so that the gateway it
-// left cannot take the new pin away.
+// Tells a group's workers apart. One that restarts as it was has the same. 0 is no worker's.
+using WorkerName = std::uint64_t;
+
 // What a worker allows a step. 0 is no limit. See core/steps/workers.h.
 struct WorkerLimits {
   Timeout time{};
   std::uint32_t deliveries = 0;
 };
 
+// A call that moves between gateways pins again under a higher `serial`, so that the gateway it
+// left cannot take the new pin away.
 struct Pin {
   Step step = 0;
   Consumer consumer;
@@ -28,6 +31,7 @@ struct Pin {
   NodeId gateway = kNoNode;       // Where the reader waits, if it expects few bytes.
   LogIndex held_at = 0;           // For a get: when its open is last known to have had the step.
   WorkerLimits limits{};          // If it `takes`.
+  WorkerName worker = 0;          // Likewise.
 };
 struct Unpin {
   Pin pin;
@@ -76,6 +80,8 @@ struct Resume {
   bool script_reads = false;  // See core/streams/read_marks.h.
   // The reader may be of its writers' job, whose MPI_Finalize would then wait for it.
   bool in_mpi_job = false;
+  WorkerName worker = 0;
+  bool has_company = false;  // Another worker of its group runs on its host.
 };
 // The consumer's program has been told of every rewind up to the command's epoch.
 struct Confirm {
@@ -85,12 +91,14 @@ struct Confirm {
   std::optional<LogIndex> postponed_by{};
   std::uint32_t ranks = 0;      // Of that other process's job, if it says.
   std::uint64_t gaps_told = 0;  // As in the Outcome that came with `lost_from`.
+  WorkerName worker = 0;
 };
 // The same news has been shown to the consumer's program, another process of which will confirm it.
 struct Postpone {
   Consumer consumer;
   std::optional<Step> lost_from{};
   std::uint64_t gaps_told = 0;
+  WorkerName worker = 0;
 };
 
 }  // namespace sluice::core

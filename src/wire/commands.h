@@ -126,6 +126,8 @@ struct Resume {
   std::uint32_t ranks = 0;
   bool script_reads = false;
   bool in_mpi_job = false;
+  core::WorkerName worker = 0;
+  bool has_company = false;
 };
 struct Confirm {
   core::Consumer consumer;
@@ -133,11 +135,13 @@ struct Confirm {
   std::optional<LogIndex> postponed_by{};
   std::uint32_t ranks = 0;
   std::uint64_t gaps_told = 0;
+  core::WorkerName worker = 0;
 };
 struct Postpone {
   core::Consumer consumer;
   std::optional<Step> lost_from{};
   std::uint64_t gaps_told = 0;
+  core::WorkerName worker = 0;
 };
 
 // From either, or from an operator.

@@ -19,7 +19,7 @@ enum class ReaderRole : std::uint8_t {
 };
 
 // Pins a step and waits until it is complete. Answered by Opened.
-// kDataLost with no step says only that a new era has begun, in which the reader must resume.
+// kDataLost with no step says only that the reader must resume, as when a new era has begun.
 struct Open {
   std::string stream;
   core::Epoch epoch = 0;
@@ -43,6 +43,9 @@ struct Open {
   Timeout dropped_for{};        // Since it last did so.
   std::uint64_t gaps_told = 0;  // As in the Outcome that came with `lost_from`.
   core::WorkerLimits limits{};
+  core::WorkerName worker = 0;
+  std::vector<Token> doubted{};  // A worker's pins from before a loss, on steps that it still has.
+  LogIndex began_at = 0;         // When the reader did, until it has had a step.
 };
 // For so long a client's gets rely on what came with an open. Then one more round trip is nothing.
 inline constexpr Duration kForeseenLasts = 20ms;
@@ -75,6 +78,7 @@ struct Opened {
   std::uint64_t fixed_sum = 0;
   // Not 0 if the caller must first be told that the step is in doubt, once for each such number.
   LogIndex doubted_since = 0;
+  Timeout held_for{};  // The gateway had had an Open for so long when all this was true.
 };
 
 // Waits until a step is complete, and pins nothing. Answered by Opened.

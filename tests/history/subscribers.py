@@ -45,25 +45,33 @@ class Membership:
     # Rank 0 opens first and releases last. The others each open and release in between.
     at_work_on: int | None = None
     is_another_ranks_turn: bool = False
-    may_be_alone: bool = False  # A group of several ranks never skips a step that it has begun.
+    may_be_alone: bool = False
+    # Several ranks skip a begun step only if all have had it, and none has released it.
+    ranks: int = 1
+    opens_tried: int = 0
+    is_partly_released: bool = False
     deserted: set[int] = field(default_factory=set)  # Open when it died, or subscribed again.
 
     def note_progress(self, call: Call) -> None:
         if call.op == "subscribe":
             asks_for_one = call.details["ranks"] == 1
-            if self.at_work_on is not None and (self.may_be_alone or asks_for_one):
+            all_had_it = self.opens_tried + 1 >= self.ranks and not self.is_partly_released
+            if self.at_work_on is not None and (self.may_be_alone or asks_for_one or all_had_it):
                 self.deserted.add(self.at_work_on)
                 self.at_work_on = None
             self.may_be_alone = asks_for_one or (self.may_be_alone and not call.ok)
+            self.ranks = call.details["ranks"]
         elif call.op == "next" and call.ok:
             self.at_work_on, self.is_another_ranks_turn = call.step, False
+            self.opens_tried, self.is_partly_released = 0, False
             self.deserted -= {call.step}
-        elif call.op == "open" and call.ok:
-            self.is_another_ranks_turn = True
+        elif call.op == "open":
+            self.opens_tried += 1
+            self.is_another_ranks_turn |= call.ok
         elif call.op == "release" and call.ok:
             if not self.is_another_ranks_turn:
                 self.at_work_on = None
-            self.is_another_ranks_turn = False
+            self.is_another_ranks_turn, self.is_partly_released = False, True
 
 
 class Group:

@@ -210,6 +210,8 @@ void ExpectConvertedWhole(int version, const auto& old_migration) {
     ASSERT_TRUE(Must(converted.Restore(old.Snapshot())));
     // The entry may admit a step, for whose records a finished stream then goes dormant.
     const auto streams_before_entry = converted.state().streams;
+    // It may also skip an unwritten stream's last lagging step, which earlier releases kept.
+    const auto steps_before_entry = converted.state().steps;
     for (core::Ledger* replica : {&ledger, &converted}) replica->ApplyEntry(core::EntryOf({}), {});
     EXPECT_EQ(ledger.Snapshot(), converted.Snapshot());
     EXPECT_TRUE(Must(core::Ledger().Restore(ledger.Snapshot())));
@@ -219,9 +221,14 @@ void ExpectConvertedWhole(int version, const auto& old_migration) {
     EXPECT_EQ(core::WrongSums(state), "");
     ExpectSame(state.quotas, old.state().quotas);
     quotas += state.quotas.size();
-    ASSERT_EQ(state.steps.size(), old.state().steps.size());
+    ASSERT_EQ(steps_before_entry.size(), old.state().steps.size());
+    EXPECT_LE(state.steps.size(), steps_before_entry.size());
     for (const auto& [generation, was] : old.state().steps) {
-      const core::StagedStep& is = state.steps.at(Generation(generation));
+      const bool stays = state.steps.contains(Generation(generation));
+      const core::StagedStep& is =
+          (stays ? state.steps : steps_before_entry).at(Generation(generation));
+      const core::Stream& stream = streams_before_entry.at(is.stream);
+      EXPECT_TRUE(stays || (core::OnlyLags(is) && (stream.closed() || !stream.HasLiveWriter())));
       EXPECT_EQ(std::tie(is.stream, is.step, is.epoch, is.contents.written_bytes),
                 std::tie(was.stream, was.step, was.epoch, was.contents.written_bytes));
       ExpectSame(is.sealed, was.sealed);

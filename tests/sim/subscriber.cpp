@@ -147,12 +147,15 @@ io::Coroutine<bool> Subscriber::TakeStep() {
   if (terms_.ranks > 1) opened_.insert(Named(step));
 
   for (Rank rank = 1; rank < terms_.ranks && !Overtaken(); ++rank) {
+    // So does one that all ranks have had, until the first of them has released it.
+    if (terms_.ranks == 2) opened_.erase(Named(step));
     const Result<StepPtr> same = co_await Open(rank, step);
     if (Overtaken() || (!same && same.error().code == Code::kAlreadyFreed)) continue;
     report.Require(same ? (*same)->skipped == (*lead)->skipped : About(step).aborting,
                    "the ranks of a group were told differently of step {}: {}", step, Doing());
     if (same) co_await ReadAndRelease(*same);
   }
+  if (terms_.ranks > 1 && !Overtaken()) opened_.insert(Named(step));
   if (rng().Percent(15)) ChangeTerms();
   if (Overtaken() || standing_ == Standing::kChanging) {
     session().Abandon(**lead);

@@ -1,5 +1,8 @@
 #include "sim/worker.h"
 
+#include <span>
+
+#include "base/checksum.h"
 #include "sim/dataset.h"
 
 namespace sluice::sim {
@@ -27,6 +30,7 @@ Script Worker::Join() {
   if (caller().Expect(first)) first_ = *first;
   reader_ = std::make_shared<client::ReaderState>(client::ReaderState{
       .stream = stream().name, .consumer = {"pool"}, .role = wire::ReaderRole::kWorker});
+  reader_->worker = ChecksumOf(std::as_bytes(std::span(address())));
   // Some lose steps to their time limit, and try their own again. None is set aside.
   if (stream().steps % 2 == 1) {
     reader_->limits = {std::chrono::ceil<Timeout>(stream().consumer_pace), UINT32_MAX};

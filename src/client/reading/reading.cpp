@@ -5,6 +5,7 @@
 #include <limits>
 #include <ranges>
 
+#include "base/periods.h"
 #include "base/text.h"
 #include "client/pieces/plan_pages.h"
 #include "protocol/declaration.h"
@@ -24,12 +25,19 @@ wire::StreamCommand UnpinOf(const StepState& step, Instant now) {
 wire::StreamCommand ConfirmationOf(const TakenNews& news, std::optional<core::Life> life) {
   const wire::Confirm confirm{.consumer = news.consumer,
                               .lost_from = news.heard.lost_from,
-                              .gaps_told = news.heard.gaps_told};
+                              .gaps_told = news.heard.gaps_told,
+                              .worker = news.worker};
   return {news.stream, news.heard.epoch, confirm, life};
 }
 
 // Thousands of ranks may wait hours for their first step, and each telling is a command.
 Timeout BoundedPause(Timeout pause) { return std::clamp<Timeout>(pause, 1s, 30s); }
+
+// How late an open's answer may be read, as by a process that was suspended, and still be fresh. A
+// crowded host's ranks are often a little late, but a worker's step may be another's at any time.
+Duration AllowanceFor(const ReaderState& reader) {
+  return reader.is_worker() ? Duration() : kLeasePeriod;
+}
 
 bool WatchesMarks(const ReaderState& reader) { return !reader.is_worker() && !reader.of_script; }
 
@@ -66,7 +74,8 @@ Status TellOfDoubt(ReaderState& reader, const wire::Opened& opened) {
 }
 
 TakenNews NewsTakenBy(const ReaderState& reader) {
-  return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken};
+  return {reader.stream, reader.consumer, reader.life.value_or(reader.first_life), reader.taken,
+          reader.worker};
 }
 
 void LearnFrom(ReaderState& reader, core::Epoch asked_in, const Error& error) {
@@ -229,7 +238,7 @@ std::set<Step> ReaderState::OwnSteps() const {
 
 bool ReaderState::HoldsAStep() const {
   return std::ranges::any_of(std::views::values(opened),
-                             [](const OpenedAt& at) { return at.counts() && !at.dropped; });
+                             [](const OpenedAt& at) { return !at.refused && !at.dropped; });
 }
 
 bool ReaderState::IsDueToTell(Instant now) const {
@@ -249,8 +258,10 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   if (next) open.next_after = OwnSteps();
   if (is_worker()) {
     open.dropped.clear();
+    open.doubted.clear();
     for (const auto& [step, at] : opened) {
       if (at.dropped && Has(at) && !at.releasing) open.dropped.insert(step);
+      if (at.doubted && !at.dropped) open.doubted.push_back(at.token);
     }
     if (!open.dropped.empty()) open.dropped_for = std::chrono::floor<Timeout>(now - dropped_at);
   }
@@ -264,6 +275,8 @@ void ReaderState::Inform(wire::Open& open, bool next, Instant now) const {
   open.life = life;
   open.role = role;
   open.limits = limits;
+  open.worker = worker;
+  open.began_at = schema ? 0 : began_at;
 }
 
 Steps<void> Reading::ConfirmForOthers(Tries& tries, const ReaderState& reader) {
@@ -291,7 +304,7 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
       reader.stream, reader.heard ? reader.heard->epoch : liaison_.met().LastEpochOf(reader.stream),
       wire::Resume{reader.consumer, is_new, reader.ranks,
                    reader.of_script && !reader.blind && !reader.is_worker(),
-                   reader.must_tell_of_job}};
+                   reader.must_tell_of_job, reader.worker, reader.has_company}};
   auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> outcome = co_await submitted;
   if (outcome) liaison_.met().Note(reader.stream, outcome->epoch);
@@ -305,6 +318,7 @@ Steps<wire::Outcome> Reading::Resume(Tries& tries, ReaderState& reader) {
     reader.NoteTold(loop_.Now());
     reader.heard = reader.taken = reader.confirmed = {outcome->epoch};
     reader.first_life = outcome->life;
+    reader.began_at = outcome->index;
     if (core::AttemptOf(outcome->epoch) > 0) reader.life = outcome->life;
   }
   co_return outcome;
@@ -345,9 +359,10 @@ Steps<void> Reading::Confirm(Tries& tries, ReaderState& reader) {
 Steps<bool> Reading::Postpone(Tries& tries, const ReaderState& reader) {
   tries.Concern(reader.stream);
   if (reader.taken == reader.confirmed) co_return false;
-  const wire::StreamCommand postpone{
-      reader.stream, reader.taken.epoch,
-      wire::Postpone{reader.consumer, reader.taken.lost_from, reader.taken.gaps_told}, reader.life};
+  const wire::StreamCommand postpone{reader.stream, reader.taken.epoch,
+                                     wire::Postpone{reader.consumer, reader.taken.lost_from,
+                                                    reader.taken.gaps_told, reader.worker},
+                                     reader.life};
   auto submitted = liaison_.Submit(tries, postpone);
   const Result<wire::Outcome> outcome = co_await submitted;
   co_return outcome.map([](const auto&) { return true; });
@@ -446,6 +461,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
     open.waited = tries.Spent();
     withdrawal.command = {open.stream, epoch, wire::WithdrawPins{reader->consumer, open.pin.token}};
     const std::uint64_t gaps_told = reader->gaps_told;
+    const Instant asked_at = loop_.Now();
     auto asked = liaison_.Ask<wire::Opened>(reader->PatienceOf(tries.Left(), tries.Spent()), open);
     Result<wire::Opened> answer = co_await asked;
     if (!answer) {
@@ -502,6 +518,8 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
     if (Status sure = TellOfDoubt(*reader, *answer); !sure) co_return Fail(sure.error());
     if (answer->plan) opened->foreseen = {open.expected, std::move(*answer->plan)};
     if (Status known = Describe(*opened, *answer); !known) co_return Fail(known.error());
+    opened->fresh_at =
+        std::min(opened->fresh_at, asked_at + answer->held_for + AllowanceFor(*reader));
     reader->life = answer->life;
     if (answer->notable) {
       auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
@@ -516,7 +534,8 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
         HashOf(opened->fingerprint, answer->put_in, static_cast<std::uint64_t>(answer->generation));
     opened->first_open =
         is_new || !Recognise(*reader, own->second, identity, answer->vouched_since);
-    if (opened->first_open) own->second = {.epoch = epoch, .identity = identity};
+    if (opened->first_open)
+      own->second = {.epoch = epoch, .identity = identity, .token = open.pin.token};
     if (opened->first_open || step) own->second.index = answer->index;
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
@@ -583,7 +602,7 @@ Status Reading::Describe(StepState& step, wire::Opened& opened) {
   step.pin.step = opened.step;
   step.open_index = step.index = opened.index;
   step.life = opened.life;
-  step.opened_at = loop_.Now();
+  step.opened_at = step.fresh_at = loop_.Now();
   step.attempt = core::AttemptOf(opened.put_in);
   step.listed_cut = opened.listed_cut;
   step.shared = std::move(opened.shared);
@@ -599,7 +618,8 @@ Status Reading::Describe(StepState& step, wire::Opened& opened) {
 }
 
 bool Reading::JustOpened(const StepState& step) const {
-  return step.opened_at > std::max(loop_.Now() - wire::kForeseenLasts, liaison_.decided_at());
+  return step.fresh_at > loop_.Now() - wire::kForeseenLasts &&
+         step.opened_at > liaison_.decided_at();
 }
 
 Steps<void> Reading::CheckNotDiscarded(Tries& tries, StepState& step) {

@@ -115,6 +115,7 @@ struct TakenNews {
   core::Consumer consumer;
   core::Life life = 0;
   Heard heard;
+  core::WorkerName worker = 0;
   bool operator==(const TakenNews&) const = default;
 };
 
@@ -127,6 +128,7 @@ struct OpenedAt {
   bool releasing = false;
   bool doubted = false;        // A salvage may have lost the step, and another may have its number.
   std::uint64_t identity = 0;  // Of the step. One that is imported again has another.
+  Token token{};               // Of its pin.
 
   [[nodiscard]] bool counts() const { return !refused && !doubted; }
 };
@@ -155,8 +157,11 @@ struct ReaderState {
   std::uint32_t ranks = 0;  // Of its job, if that is known.
   wire::ReaderRole role = wire::ReaderRole::kRank;
   core::WorkerLimits limits{};
-  Instant last_turn{};   // When a wait for any of many readers last chose it.
-  Instant dropped_at{};  // When it last dropped a step.
+  core::WorkerName worker = 0;
+  bool has_company = false;  // See core::Resume.
+  LogIndex began_at = 0;     // When it first resumed.
+  Instant last_turn{};       // When a wait for any of many readers last chose it.
+  Instant dropped_at{};      // When it last dropped a step.
   KnownReads reads{};
   bool of_script = false;         // Its rank has a new reader for each call.
   std::uint64_t archive = 0;      // See core/streams/releasers.h.
@@ -209,6 +214,7 @@ struct StepState {
   std::optional<Digest> listed_cut{};  // If it has index lists.
   core::Life life = 0;
   Instant opened_at{};
+  Instant fresh_at{};       // What came with its open counts as true at this time.
   LogIndex open_index = 0;  // The ledger's at that time. A release is judged by it.
   std::vector<StepRange> skipped{};
   std::vector<wire::EnclosedPut> enclosed{};

@@ -62,6 +62,8 @@ constexpr std::uint64_t kStep = Cost(1776, 96);
 constexpr std::uint64_t kFragmentTable = 1120;
 constexpr std::uint64_t kStream = Cost(1920, 104);
 constexpr std::uint64_t kGroup = Cost(224, 32);
+constexpr std::uint64_t kWorkerNotes = Cost(64, 12);
+constexpr std::uint64_t kWorkerNote = Cost(80, 32);
 constexpr std::uint64_t kReleasers = Cost(sizeof(Releasers) + 8, 20);
 constexpr std::uint64_t kReadMarks = Cost(16 + 48, 8 * kMostReadMarks);
 constexpr std::uint64_t kRunOfRanks = Cost(80, 24);
@@ -250,7 +252,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   if (!stream.steps.live.empty()) bytes += stream.news.groups.size() * kOwedSteps;
   if (stream.loss)
     bytes += (stream.loss->dropped.notes() + stream.loss->kept.notes()) * kNote +
-             stream.loss->earlier_for.size() * kNamedNote;
+             (stream.loss->earlier_for.size() + stream.loss->later_for.size()) * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   if (const Bytes& note = stream.lasting_note; !note.empty())
@@ -261,6 +263,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
       bytes += kGroup + NameCost(named) + group.behind.runs.size() * kRunOfRanks;
       const auto& [archive, by_archive, by_others] = group.releasers;
       bytes += kReleasers + (by_archive.notes() + by_others.notes()) * kNote;
+      bytes += kWorkerNotes + group.workers.size() * kWorkerNote;
       if (group.newcomers) bytes += group.newcomers->heard.size() * kNote;
     }
   }
@@ -365,8 +368,10 @@ std::uint64_t EmptyStepMetadata(const Declaration& declaration) {
 
 std::uint64_t MetadataOf(const Subscriber& subscriber, const std::string& name) {
   const std::vector<std::string>& arrays = subscriber.terms.arrays;
-  std::uint64_t bytes = Cost(528 + Vector(arrays.size(), 32), 80) + NameCost(name) +
-                        subscriber.lag.untold.notes() * kNote;
+  std::uint64_t bytes =
+      Cost(672 + Vector(arrays.size(), 32), 83) + NameCost(name) +
+      (subscriber.lag.untold.notes() + subscriber.lag.taken_back.notes()) * kNote +
+      subscriber.lag.had.size() * RanksCost(subscriber.terms.ranks);
   for (const std::string& array : arrays) bytes += NameCost(array);
   // Each step that it holds counts its own entry.
   for (const StepSet& told : std::views::values(subscriber.lag.told_with)) {

@@ -40,10 +40,18 @@ struct Loss {
   bool is_of_gaps = false;  // Nothing is in doubt but the stream's `gaps`.
   bool lacks_list = false;  // The release that salvaged it did not note what it `dropped`.
   StepSet kept{};           // The newest that outlasted the salvage.
+  // The groups that had no need of `first`, and the first that each may lack. Past kMaxStep if
+  // none.
+  std::map<std::string, Step> later_for{};
 
   [[nodiscard]] bool Covers(Step step) const { return !resumed_at || step < *resumed_at; }
   [[nodiscard]] Step FirstFor(const std::string& group) const {
-    return earlier_for.contains(group) ? std::min(first, earlier_for.at(group)) : first;
+    if (earlier_for.contains(group)) return std::min(first, earlier_for.at(group));
+    return later_for.contains(group) ? std::max(first, later_for.at(group)) : first;
+  }
+  [[nodiscard]] bool Spares(const std::string& group) const { return FirstFor(group) > kMaxStep; }
+  [[nodiscard]] bool Concerns(const std::string& group) const {
+    return !Spares(group) && Covers(FirstFor(group));
   }
   // An old handle, or another salvage, may show that more is lost than a consumer has been told.
   [[nodiscard]] bool ToldBy(std::optional<Step> lost_from, const std::string& group) const {
@@ -73,6 +81,15 @@ struct Releasers {
   StepSet by_others{};
 };
 
+// One of a group's workers. streams/worker_news.h has its rules.
+struct WorkerNote {
+  Step reached = 0;                // It has taken only steps before this one.
+  std::optional<Attempt> heard{};  // While it is owed word of the rewinds since this attempt.
+  Attempt shown = 0;               // It has been given those up to this one, but has not confirmed.
+  bool is_covered = false;         // Another has been told in its place.
+  bool is_unsure = false;  // A salvage may have lost the record of later steps that it took.
+};
+
 // A consumer group that some step has named, or that has subscribed. See streams/news.h.
 struct Group {
   std::uint32_t ranks = 0;   // The most that any step gave it.
@@ -84,6 +101,9 @@ struct Group {
   std::uint32_t latest_ranks = 0;          // That it was last given. 0 stands for `ranks`.
   std::uint32_t read_with = 0;             // The ranks of the job that last read, or 0.
   Releasers releasers{};
+  std::map<WorkerName, WorkerNote> workers{};
+  WorkerName newest_worker = 0;
+  bool has_had_team = false;  // Two of its workers have been seen to run at once.
 
   [[nodiscard]] std::uint32_t LatestRanks() const {
     return latest_ranks != 0 ? latest_ranks : ranks;

@@ -22,6 +22,9 @@ struct Lag {
   std::map<Step, StepSet> told_with{};
   StepSet untold{};
   std::uint64_t skipped_steps = 0;
+  // Only for a group of several ranks. Who has had each step since the group last came to it,
+  std::map<Step, RankSet> had{};
+  StepSet taken_back{};  // and the last that it skipped though they all had.
 };
 
 // The last open with which a worker took a step.
@@ -33,6 +36,7 @@ struct Claim {
   bool handed = false;        // and whether this one may.
   bool overran = false;       // Its worker's time limit has passed.
   WorkerLimits limits{};      // Its worker's.
+  bool is_supposed = false;   // None of the `earlier` ones is known to have happened.
 };
 
 struct Workers {

@@ -103,7 +103,7 @@ LogIndex DoubtedSince(const State& state) {
 
 bool LossTellsOfDoubt(const State& state, const StagedStep& staged, const std::string& group) {
   const Stream& stream = state.streams.at(staged.stream);
-  return stream.loss && stream.loss->Covers(stream.loss->FirstFor(group)) &&
+  return stream.loss && stream.loss->Concerns(group) &&
          (staged.declared_at < state.doubted_before || ComesByImport(stream, staged.step));
 }
 

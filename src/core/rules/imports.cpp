@@ -162,7 +162,8 @@ GroupReleases ReleasesOf(const Stream& stream, const ImportStep& import, const S
           .gave_up = (declared || done) && found->gave_up,
           .deliveries = found->deliveries,
           .limits = found->limits,
-          .overran = found->overran};
+          .overran = found->overran,
+          .is_supposed = found->is_supposed};
 }
 
 // A rewind in this cluster has consumers discard their results, so each is due the step again,
@@ -227,7 +228,6 @@ Status DeclareImported(StreamContext& context, const ImportStep& import) {
     if (!import.attempt) NoteProgress(stream, staged.GroupName(group), kMaxStep + 1);
     if (IsDueAgain(stream, staged)) continue;
     const GroupReleases exported = ReleasesOf(stream, import, staged, group);
-    NoteEarlierDeliveries(context.state, stream, staged, staged.GroupName(group), exported);
     if (!exported.gave_up) continue;
     staged.holders.groups[group].gave_up = true;
     staged.holders.groups[group].released.AddAll();
@@ -243,6 +243,8 @@ void AddReleases(StreamContext& context, StagedStep& staged, const ImportStep& i
     RankSet& released = staged.holders.groups[group].released;
     for (const Rank rank : exported.ranks) released.Add(rank);
     if (!released.Lacks(0)) NoteUnknownReleaser(context.stream, name, staged.step);
+    if (!released.full())
+      NoteEarlierDeliveries(context.state, context.stream, staged, name, exported);
     if (!exported.ranks.empty() || exported.deliveries > 0) {
       // A record has the true progress, in which a retired rank's releases do not count.
       if (!context.stream.origin) NoteProgress(context.stream, name, staged.step + 1);

@@ -117,7 +117,8 @@ Status Apply(StreamContext& context, const Pin& pin) {
     FreeIfReleased(context.state, staged);
     return {};
   }
-  if (!staged.opens.pins.contains({pin.consumer, pin.token})) {
+  const bool is_new = !staged.opens.pins.contains({pin.consumer, pin.token});
+  if (is_new) {
     if (Status room = MakeRoomForPin(context.state, staged); !room) return room;
   }
   // Nodes evict once the whole entry is applied, so the gateway must pin it in a later one.
@@ -134,7 +135,10 @@ Status Apply(StreamContext& context, const Pin& pin) {
   if (!staged.holders.groups[group].begun() && BeginningMustLast(staged, pin.consumer.group)) {
     MakeEntryDue(context.state, context.stream);
   }
-  if (staged.complete()) NoteHanded(context.stream, staged, group);
+  if (staged.complete() && is_new) {
+    NoteHandedTo(context.stream, staged, pin.consumer, /*opens=*/pin.held_at == 0);
+  }
+  NoteTakenByWorker(context.stream, pin);
   NoteReached(context.stream, pin.consumer, staged);
   NoteOpenSteps(context.state, context.stream, pin.consumer, staged.step);
   ReckonStep(context.state, staged);
@@ -169,6 +173,7 @@ Status Apply(StreamContext& context, const Unpin& unpin) {
   staged->opens.unpinned_at[unpin.pin.consumer] = context.state.index;
   const auto found = staged->opens.pins.find({unpin.pin.consumer, unpin.pin.token});
   if (found != staged->opens.pins.end() && found->second.serial <= unpin.pin.serial) {
+    if (unpin.unseen) NoteNotHandedTo(context.stream, staged->step, unpin.pin.consumer);
     staged->opens.pins.erase(found);
     if (staged->opens.pins.empty()) context.state.Touch(*staged);
   }
@@ -184,6 +189,7 @@ Status Apply(StreamContext& context, const WithdrawPins& withdrawal) {
     StagedStep& staged = *context.state.FindLive(context.stream, *step);
     NoteUnseen(context.stream, staged.step, group, withdrawal.token);
     if (staged.opens.pins.erase({withdrawal.consumer, withdrawal.token}) == 0) continue;
+    NoteNotHandedTo(context.stream, staged.step, withdrawal.consumer);
     if (staged.opens.pins.empty()) context.state.Touch(staged);
     ReckonStep(context.state, staged);
   }
@@ -194,6 +200,7 @@ Status Apply(StreamContext& context, const Release& release) {
   State& state = context.state;
   const Consumer& consumer = release.consumer;
   if (Status own = CheckNotTaken(state, context.name, context.stream, release); !own) return own;
+  if (Status own = CheckNotTakenBack(context.name, context.stream, release); !own) return own;
   Status of_present_job = CheckOfPresentJob(context, release);
   if (of_present_job) AcknowledgeGiveUp(context.stream, release);
   StagedStep* staged = state.FindLive(context.stream, release.step);

@@ -376,7 +376,10 @@ void ImportSubscriptions(State& state, Stream& stream, const Stream& record, boo
           is_new || takes_terms ? kMaxStep : subscriber.terms.first_step.value_or(kMaxStep);
       subscriber.first = std::min(exported.first, stated);
       subscriber.terms_from = std::min(exported.terms_from, stated);
-      if (!subscriber.workers && subscriber.terms.ranks == 1) subscriber.workers = exported.workers;
+    }
+    if (exported.workers && !subscriber.workers && subscriber.terms.ranks == 1 &&
+        (took_record || !subscriber.has_rejoined)) {
+      TurnIntoWorkers(state, stream, name);
     }
     if (!is_new && !takes_terms) continue;
     subscriber.changed_at = state.index;

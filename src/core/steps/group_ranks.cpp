@@ -10,6 +10,7 @@
 #include "core/records/metadata.h"
 #include "core/steps/lifecycle.h"
 #include "core/streams/holders.h"
+#include "core/streams/origin.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -42,6 +43,27 @@ Status FailAsReplaced(const std::string& name, const std::string& group, std::ui
               Quoted(group), Quoted(name), present, stated);
 }
 
+// The stream's newest step is then known only from its record.
+bool AwaitsImportedSteps(const Stream& stream) {
+  return TookRecordInThisEra(stream) && stream.origin.value().epoch == stream.epoch() &&
+         stream.End() < stream.origin.value().steps.End();
+}
+
+// The first from `first` to `last` that the group holds in another size than the `stated` one.
+const StagedStep* FirstOfOtherSize(const State& state, const Stream& stream,
+                                   const std::string& group, std::uint32_t stated, Step first,
+                                   Step last) {
+  if (stated == 0 || stated == kReadsWholeSteps || stated == OnlySizeOf(stream, group))
+    return nullptr;
+  const OwedSteps& owed = stream.steps.owed.value;
+  for (auto step = owed.FirstFrom(group, first); step && *step <= last;
+       step = owed.FirstFrom(group, *step + 1)) {
+    const StagedStep* const staged = state.FindLive(stream, *step);
+    if (OtherSize(*staged, group, stated)) return staged;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
@@ -66,6 +88,11 @@ const ConsumerGroup* FindDeclared(const State& state, const Stream& stream,
 std::uint32_t PresentRanks(const State& state, const Stream& stream, const std::string& group) {
   const auto& subscribers = stream.subscriptions.groups;
   const std::uint32_t ranks = subscribers.contains(group) ? subscribers.at(group).terms.ranks : 0;
+  const auto noted = stream.news.groups.find(group);
+  if (ranks == 0 && AwaitsImportedSteps(stream) && noted != stream.news.groups.end() &&
+      noted->second.latest_ranks != 0) {
+    return noted->second.latest_ranks;
+  }
   const ConsumerGroup* const declared = FindDeclared(state, stream, group);
   return std::max(ranks, declared != nullptr ? declared->ranks : 0);
 }
@@ -92,7 +119,11 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
   group.released = {std::vector<bool>(ranks)};
   group.retired = 0;
   group.since = state.index;
-  NoteDealt(state.streams.at(staged.stream), staged, place);
+  Stream& stream = state.streams.at(staged.stream);
+  NoteDealt(stream, staged, place);
+  if (group.may_skip && stream.subscriptions.groups.contains(group.subscriber)) {
+    stream.subscriptions.groups.at(group.subscriber).lag.had.erase(staged.step);
+  }
   EndPinsOf(staged, staged.GroupName(place), ranks, kMaxRanks);
 }
 
@@ -155,21 +186,29 @@ Status CheckStatedRanks(const std::string& name, const Stream& stream, const std
 
 Status CheckDealtTo(const State& state, const Stream& stream, const std::string& group,
                     std::uint32_t stated, Step first, Step last) {
-  if (stated == 0 || stated == kReadsWholeSteps || stated == OnlySizeOf(stream, group)) return {};
-  const OwedSteps& owed = stream.steps.owed.value;
-  for (auto step = owed.FirstFrom(group, first); step && *step <= last;
-       step = owed.FirstFrom(group, *step + 1)) {
-    const StagedStep& staged = *state.FindLive(stream, *step);
-    const std::optional<std::size_t> dealt = OtherSize(staged, group, stated);
-    if (!dealt) continue;
-    return Fail(Code::kConflict,
-                "group {} has {} ranks for {}, so a job of {} cannot read or release it. A new "
-                "reader of the size that was declared last, which is now ranks={}, takes over all "
-                "that the group has yet to finish. A job of a new size must open its readers after "
-                "the model has declared that size",
-                Quoted(group), *dealt, staged.Name(), stated, PresentRanks(state, stream, group));
+  const StagedStep* const staged = FirstOfOtherSize(state, stream, group, stated, first, last);
+  if (staged == nullptr) return {};
+  return Fail(Code::kConflict,
+              "group {} has {} ranks for {}, so a job of {} cannot read or release it. A new "
+              "reader of the size that was declared last, which is now ranks={}, takes over all "
+              "that the group has yet to finish",
+              Quoted(group), OtherSize(*staged, group, stated).value(), staged->Name(), stated,
+              PresentRanks(state, stream, group));
+}
+
+Status CheckDealtToReader(const State& state, const Stream& stream, const std::string& group,
+                          std::uint32_t stated, Step first, Step last, LogIndex began_at) {
+  const StagedStep* const staged = FirstOfOtherSize(state, stream, group, stated, first, last);
+  if (staged == nullptr) return {};
+  Error error = CheckDealtTo(state, stream, group, stated, staged->step, staged->step).error();
+  if (!FindGroup(staged->declaration(), group)) return Fail(std::move(error));
+  if (stated == PresentRanks(state, stream, group)) {
+    if (began_at != 0 || staged->origin) error.code = Code::kDataLost;
+  } else if (began_at != 0 && stream.newest.declared_at <= began_at && !stream.closed()) {
+    error.code = Code::kNotYet;
+    error.message += "; if the model is about to declare this job's size, try again later";
   }
-  return {};
+  return Fail(std::move(error));
 }
 
 Status CheckMayTakeNews(const std::string& name, const Stream& stream, const std::string& group,
@@ -189,9 +228,10 @@ Status CheckNotReplaced(const State& state, const std::string& name, const Strea
       stream.subscriptions.groups.contains(group)) {
     return {};
   }
-  std::uint32_t present = PresentRanks(state, stream, group);
-  // No step that names the group is remembered.
-  if (present == 0) present = stream.news.groups.at(group).read_with;
+  // A rewind may have discarded every step of the size that read last.
+  if (stream.news.groups.at(group).read_with != 0)
+    return CheckMayTakeNews(name, stream, group, stated);
+  const std::uint32_t present = PresentRanks(state, stream, group);
   return present == 0 || present == stated ? Status()
                                            : FailAsReplaced(name, group, present, stated);
 }

@@ -33,6 +33,11 @@ void SetRanks(State& state, StagedStep& staged, std::size_t place, std::uint32_t
 [[nodiscard]] Status CheckDealtTo(const State& state, const Stream& stream,
                                   const std::string& group, std::uint32_t stated, Step first,
                                   Step last);
+// The same for an open. One whose reader has had no step says when that began. It waits if it is
+// ahead of its model, and is told to resume, as in wire::Open, if that would deal the steps to it.
+[[nodiscard]] Status CheckDealtToReader(const State& state, const Stream& stream,
+                                        const std::string& group, std::uint32_t stated, Step first,
+                                        Step last, LogIndex began_at);
 // Refuses a reader that would take the news that is due to its successor.
 [[nodiscard]] Status CheckMayTakeNews(const std::string& name, const Stream& stream,
                                       const std::string& group, std::uint32_t stated);

@@ -19,6 +19,7 @@
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
 #include "core/streams/beginnings.h"
+#include "core/streams/gaps.h"
 #include "core/streams/history.h"
 #include "core/streams/holders.h"
 #include "core/streams/news.h"
@@ -242,9 +243,10 @@ void NoteBack(State& state, StagedStep& staged, Rank rank) {
 
 // Gateways hand it to the readers that wait, with no further command.
 void NoteComplete(State& state, Stream& stream, StagedStep& staged) {
+  TellOfReturn(stream, staged);
   SkipPastMaxLag(state, stream, &staged);
   for (const auto& [consumer, token] : std::views::keys(staged.opens.pins)) {
-    NoteHanded(stream, staged, FindGroup(staged, consumer.group).value());
+    NoteHandedTo(stream, staged, consumer, /*opens=*/true);
     NoteHandedToWorker(stream, staged, consumer.group);
   }
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "base/text.h"
 #include "core/budget/dormancy.h"
 #include "core/budget/line.h"
 #include "core/budget/reckoning.h"
@@ -16,9 +17,12 @@
 #include "core/streams/holders.h"
 #include "core/windows/quotas.h"
 #include "core/windows/window.h"
+#include "protocol/declaration.h"
 
 namespace sluice::core {
 namespace {
+
+constexpr std::size_t kMostNotesOfTakenBack = 64;
 
 const Lag* FindLag(const Stream& stream, const std::string& group) {
   const auto found = stream.subscriptions.groups.find(group);
@@ -29,6 +33,7 @@ const Lag* FindLag(const Stream& stream, const std::string& group) {
 void EndHolding(Subscriber& subscriber, Step step, bool told) {
   Lag& lag = subscriber.lag;
   lag.held.erase(step);
+  lag.had.erase(step);
   const auto skips = lag.told_with.extract(step);
   if (skips && !told) lag.untold.AddAll(skips.mapped());
   if (subscriber.workers) EndClaim(*subscriber.workers, step);
@@ -36,6 +41,7 @@ void EndHolding(Subscriber& subscriber, Step step, bool told) {
 
 void SkipFor(State& state, Stream& stream, StagedStep& staged, GroupProgress& group) {
   Check(group.may_skip && StillHolds(group), "only a group with a max_lag skips");
+  const bool takes_back = group.begun() && group.released.members.size() > 1;
   group.contact = Contact::kSkipped;
   group.released.AddAll();
   EndPinsOf(staged, group.subscriber, 0, kMaxRanks);
@@ -45,6 +51,8 @@ void SkipFor(State& state, Stream& stream, StagedStep& staged, GroupProgress& gr
   EndHolding(subscriber, staged.step, /*told=*/false);
   lag.untold.Add(staged.step);
   lag.untold.CloseOldestGaps(kMostNotesOfGaps);
+  if (takes_back) lag.taken_back.Add(staged.step);
+  lag.taken_back.EraseOldest(kMostNotesOfTakenBack);
   ++lag.skipped_steps;
   // As for a release: a reboot must not bring back a step of whose skip a reader was told.
   if (staged.lasting()) MakeEntryDue(state, stream);
@@ -64,16 +72,40 @@ bool AllHaveIt(const StagedStep& staged, const GroupProgress& group) {
   return ranks >= group.released.members.size();
 }
 
-// The group has begun the step, and has then died or let go of it. One of several ranks never has,
-// since one of them may have read a step that another has yet to open. Nor has a script, which has
-// no pin between its commands.
+// The ranks of the group that have a pin on the step, once for each pin.
+auto PinningRanks(const StagedStep& staged, const std::string& group) {
+  const auto& pins = staged.opens.pins;
+  return std::ranges::subrange(pins.lower_bound({{group, 0}, {}}),
+                               pins.lower_bound({{group, kMaxRanks}, {}})) |
+         std::views::transform([](const auto& pin) { return pin.first.first.rank; });
+}
+
+void TellWith(Lag& lag, Step step) {
+  if (const StepSet before = lag.untold.TakeBefore(step); !before.empty()) {
+    lag.told_with[step].AddAll(before);
+  }
+}
+
+// The group has begun the step, and has then died or let go of it. Its ranks would see different
+// steps unless all have had this one, and none has finished with it. A script has no pin between
+// its commands, so it deserts nothing.
 bool HasDeserted(const Stream& stream, const StagedStep& staged, const GroupProgress& group) {
   const std::string& name = group.subscriber;
-  const auto pin = staged.opens.pins.lower_bound({{name, 0}, {}});
-  if (!group.begun() || (pin != staged.opens.pins.end() && pin->first.first.group == name))
-    return false;
+  if (!group.begun() || !PinningRanks(staged, name).empty()) return false;
   if (FindWorkers(stream, name) != nullptr) return true;
-  return group.released.members.size() == 1 && !staged.opens.dropped_by_script.contains({name, 0});
+  const auto script = staged.opens.dropped_by_script.lower_bound({name, 0});
+  if (script != staged.opens.dropped_by_script.end() && script->group == name) return false;
+  const std::size_t ranks = group.released.members.size();
+  if (ranks == 1) return true;
+  const std::map<Step, RankSet>& had = FindLag(stream, name)->had;
+  if (group.released.count > group.retired || !had.contains(staged.step)) return false;
+  const RankSet& those = had.at(staged.step);
+  const auto is_accounted_for = [&](Rank rank) {
+    return those.Has(rank) || group.released.Has(rank);
+  };
+  return those.members.size() == ranks &&
+         (those.full() ||
+          std::ranges::all_of(std::views::iota(Rank{0}, Rank(ranks)), is_accounted_for));
 }
 
 // Only groups that may skip hold it, and each that has begun it has deserted it.
@@ -195,9 +227,17 @@ bool SkipForRoom(State& state, const std::string& name, std::size_t spared) {
 }
 
 bool SkipInAnyStream(State& state) {
-  return std::ranges::any_of(state.streams, [&](const auto& entry) {
-    return !entry.second.subscriptions.groups.empty() && SkipForRoom(state, entry.first, 1);
+  std::vector<const std::string*> unwritten;
+  for (const auto& [name, stream] : state.streams) {
+    if (stream.steps.live.empty() || GroupsThatMaySkip(stream) == 0) continue;
+    if (SkipForRoom(state, name, 1)) return true;
+    if (stream.closed() || !stream.HasLiveWriter()) unwritten.push_back(&name);
+  }
+  std::ranges::sort(unwritten, {}, [&](const std::string* name) {
+    return std::pair(state.streams.at(*name).newest.declared_at, std::string_view(*name));
   });
+  return std::ranges::any_of(unwritten,
+                             [&](const std::string* name) { return SkipForRoom(state, *name); });
 }
 
 bool SkipAfter(State& state, const std::string& name, const Error& refusal) {
@@ -221,10 +261,36 @@ void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group) {
   if (progress.contact != Contact::kNone) return;
   progress.contact = Contact::kHanded;
   if (progress.subscriber.empty() || !StillHolds(progress)) return;
-  Lag& lag = stream.subscriptions.groups.at(progress.subscriber).lag;
-  if (const StepSet before = lag.untold.TakeBefore(staged.step); !before.empty()) {
-    lag.told_with[staged.step].AddAll(before);
+  TellWith(stream.subscriptions.groups.at(progress.subscriber).lag, staged.step);
+}
+
+void NoteHandedTo(Stream& stream, StagedStep& staged, const Consumer& consumer, bool opens) {
+  const std::size_t place = FindGroup(staged, consumer.group).value();
+  NoteHanded(stream, staged, place);
+  const GroupProgress& group = staged.holders.groups[place];
+  if (!group.may_skip || !StillHolds(group)) return;
+  Lag& lag = stream.subscriptions.groups.at(group.subscriber).lag;
+  const std::size_t ranks = group.released.members.size();
+  bool returns = true;
+  if (ranks > 1) {
+    // An earlier job's ranks must not count for those of the next.
+    RankSet& had = lag.had[staged.step];
+    returns = had.members.size() == ranks && had.Has(consumer.rank);
+    const bool is_alone = std::ranges::all_of(PinningRanks(staged, consumer.group),
+                                              [&](Rank rank) { return rank == consumer.rank; });
+    if (returns || is_alone || had.members.size() != ranks) had = {std::vector<bool>(ranks)};
+    had.Add(consumer.rank);
   }
+  // An older step may have been skipped since the group first had this one.
+  if (opens && returns && group.released.count == group.retired) TellWith(lag, staged.step);
+}
+
+void NoteNotHandedTo(Stream& stream, Step step, const Consumer& consumer) {
+  const auto subscriber = stream.subscriptions.groups.find(consumer.group);
+  if (subscriber == stream.subscriptions.groups.end()) return;
+  const auto had = subscriber->second.lag.had.find(step);
+  if (had != subscriber->second.lag.had.end() && consumer.rank < had->second.members.size())
+    had->second.Erase(consumer.rank);
 }
 
 void NoteHolders(State& state, Stream& stream, const StagedStep& staged) {
@@ -256,6 +322,16 @@ void ForgetSkipsFrom(Lag& lag, Step first) {
     step = lag.told_with.erase(step);
   }
   lag.untold.EraseFrom(first);
+  lag.taken_back.EraseFrom(first);
+}
+
+Status CheckNotTakenBack(const std::string& name, const Stream& stream, const Release& release) {
+  const Lag* const lag = FindLag(stream, release.consumer.group);
+  if (release.opened_at == 0 || lag == nullptr || !lag->taken_back.Has(release.step)) return {};
+  return Fail(Code::kAlreadyFreed,
+              "group {} has skipped {}, as none of its ranks had it open when a put needed the "
+              "room; go on to the next step",
+              Quoted(release.consumer.group), NameOf(name, release.step));
 }
 
 std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group, Step step) {

@@ -1,8 +1,8 @@
 // When a subscriber with a `max_lag` skips a step, and how it is told.
 //
 // A group skips a step as one, so its ranks always see the same steps. It does so only while none
-// of them has opened or released the step, or for the sake of room once all have deserted it. Word
-// of a skip comes with the next later step that it opens.
+// of them has opened or released the step, or for the sake of room once all have had it and
+// deserted it. Word of a skip comes with the next later step that it opens.
 #pragma once
 
 #include "core/records/state.h"
@@ -19,7 +19,8 @@ bool SkipIfTooFarAhead(State& state, Stream& stream, StagedStep& staged, const C
 // Frees the stream's oldest step that only lags and is not begun, if it has more than `spared`
 // of those. Failing that, it does the same among those that are deserted.
 bool SkipForRoom(State& state, const std::string& name, std::size_t spared = 0);
-// The same for the sake of another stream. Each keeps one, for which its window has a place.
+// The same for the sake of another stream. One that is being written keeps one, for which its
+// window has a place.
 bool SkipInAnyStream(State& state);
 // Either, if the ledger has refused that stream something for lack of room. True if it is worth
 // asking again.
@@ -32,12 +33,22 @@ void SkipForAll(State& state, Stream& stream, StagedStep& staged);
 [[nodiscard]] bool BeginningMustLast(const StagedStep& staged, const std::string& group);
 // Some rank of the group may have the complete step from now on.
 void NoteHanded(Stream& stream, StagedStep& staged, std::size_t group);
+// Likewise, for a new pin of that consumer. With `opens`, its program is about to be told of the
+// step.
+void NoteHandedTo(Stream& stream, StagedStep& staged, const Consumer& consumer, bool opens);
+// Its program never had the step.
+void NoteNotHandedTo(Stream& stream, Step step, const Consumer& consumer);
 // After any change to the step's groups or to their releases.
 void NoteHolders(State& state, Stream& stream, const StagedStep& staged);
 // For a step that leaves the stream, released or not.
 void NoteNotHeld(Stream& stream, const StagedStep& staged);
 
 void ForgetSkipsFrom(Lag& lag, Step first);
+
+// Refuses the release of a rank whose group has skipped the step since, as its other ranks cannot
+// finish that.
+[[nodiscard]] Status CheckNotTakenBack(const std::string& name, const Stream& stream,
+                                       const Release& release);
 
 // Those that the group is told of with that step,
 [[nodiscard]] std::vector<StepRange> SkippedBefore(const Stream& stream, const std::string& group,

@@ -57,6 +57,9 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
                            const std::string& group = {}) {
   const Step first =
       stream.loss && epoch <= stream.loss->last_epoch ? stream.loss->FirstFor(group) : 0;
+  if (!step && first > kMaxStep) {
+    return Fail(Code::kDataLost, "stream {} has lost only steps of other groups", Quoted(name));
+  }
   const std::string what =
       step ? NameOf(name, *step)
            : fmt::format("whatever stream {} held from step {} on", Quoted(name), first);
@@ -92,11 +95,14 @@ tl::unexpected<Error> Lost(const std::string& name, const Stream& stream,
                step.value_or(first)});
 }
 
+tl::unexpected<Error> WasClosed(const std::string& wanted) {
+  return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
+}
+
 // Why a step that a reader wants is not there. `wanted` names it.
 tl::unexpected<Error> NothingToRead(const State& state, const std::string& wanted,
                                     const Stream& stream) {
-  if (stream.phase() == Phase::kClosed)
-    return Fail(Code::kEndOfStream, "{}: the stream was closed", wanted);
+  if (stream.phase() == Phase::kClosed) return WasClosed(wanted);
   if (stream.phase() == Phase::kProducerLost) {
     return Fail(Code::kProducerLost, "{}: producer {} went silent without closing the stream",
                 wanted, ListRanks(stream, FirstMissed(stream), stream.writers.missed.size()));
@@ -179,6 +185,15 @@ bool IsLostToObserver(const Stream& stream, std::optional<std::pair<Epoch, Step>
   return after < std::pair(epoch, step);
 }
 
+bool WasDoneWith(const Loss& loss, Step step, const std::string& group) {
+  return loss.dropped.Has(step) && loss.first <= step && step < loss.FirstFor(group);
+}
+
+// The salvage has reopened it only so that the others' steps can be put again.
+bool IsStillClosedFor(const Stream& stream, const std::string& group) {
+  return stream.loss && !stream.loss->resumed_at && stream.loss->Spares(group);
+}
+
 bool GaveUp(const StagedStep* staged, const Consumer& consumer) {
   if (staged == nullptr) return false;
   const std::optional<std::size_t> group = FindGroup(*staged, consumer.group);
@@ -230,8 +245,7 @@ bool WasLost(const Stream& stream, Step step) {
 
 Status CheckNoGap(const std::string& name, const Stream& stream, const Consumer& consumer) {
   const std::optional<Loss>& loss = stream.loss;
-  if (!loss || !loss->Covers(loss->FirstFor(consumer.group)) || KnowsOfLoss(*loss, consumer))
-    return {};
+  if (!loss || !loss->Concerns(consumer.group) || KnowsOfLoss(*loss, consumer)) return {};
   return Lost(name, stream, std::nullopt, 0, consumer.group);
 }
 
@@ -277,6 +291,10 @@ Result<const StagedStep*> StepToRead(const State& state, const std::string& name
       GaveUp(state.FindRemembered(stream, step), consumer) ||
       stream.history.given_up.contains(step)) {
     return GivenUp(name, step);
+  }
+  if (WasLost(stream, step) && WasDoneWith(stream.loss.value(), step, consumer.group)) {
+    return Fail(Code::kAlreadyFreed, "group {} had no more need of {}, which is gone",
+                Quoted(consumer.group), NameOf(name, step));
   }
   if (WasLost(stream, step)) return Lost(name, stream, step);
   if (staged == nullptr) {
@@ -327,8 +345,10 @@ Result<const StagedStep*> NextToRead(const State& state, const std::string& name
     const bool exact = RemembersGiveUpsFrom(stream, *given_up, consumer);
     return exact ? GivenUp(name, *given_up) : TooManyGivenUp(name, *given_up);
   }
-  Error error =
-      NothingToRead(state, fmt::format("the next step of {}", Quoted(name)), stream).value();
+  const std::string wanted = fmt::format("the next step of {}", Quoted(name));
+  Error error = IsStillClosedFor(stream, consumer.group)
+                    ? WasClosed(wanted).value()
+                    : NothingToRead(state, wanted, stream).value();
   if (unknown) {
     // Until the stream is closed, a later step may still name the group.
     if (stream.closed() && !MayHaveForgottenGroups(state, stream))

@@ -29,8 +29,13 @@ const auto* PinOfGroup(const StagedStep& staged, const std::string& group) {
 
 std::uint32_t DeliveriesOf(const Claim& claim) { return claim.earlier + (claim.handed ? 1 : 0); }
 
+bool IsKnownDelivered(const Claim* claim) {
+  return claim != nullptr && (claim->handed || (claim->earlier > 0 && !claim->is_supposed));
+}
+
 // With both limits, an overrun only uses up a delivery.
 bool HasReached(const Claim& claim, const WorkerLimits& limits) {
+  if (claim.is_supposed && !claim.handed) return false;
   if (limits.deliveries > 0) return DeliveriesOf(claim) >= limits.deliveries;
   return claim.overran && limits.time > Timeout() && limits.time <= claim.limits.time;
 }
@@ -123,8 +128,8 @@ Result<const StagedStep*> NextToTake(const State& state, const std::string& name
       if (staged.complete()) return &staged;
       continue;
     }
-    has_one =
-        has_one || (pin->second.session == applicant.session && taken.contains(step) && !dropped);
+    has_one = has_one || std::ranges::count(applicant.doubted, pin->first.second) > 0 ||
+              (pin->second.session == applicant.session && taken.contains(step) && !dropped);
     taken.insert(step);
     with_another = &staged;
   }
@@ -175,7 +180,8 @@ void RestoreLostClaim(State& state, Stream& stream, StagedStep& staged, const Pi
   *claim = {.token = pin.token,
             .asked_at = pin.held_at,
             .taken_at = claim->taken_at,
-            .earlier = DeliveriesOf(state, staged, group)};
+            .earlier = DeliveriesOf(state, staged, group),
+            .is_supposed = !IsKnownDelivered(claim)};
   EndPinsOf(staged, group, 0, 1);
   ReckonStep(state, staged);
   state.Touch(staged);
@@ -200,7 +206,8 @@ bool TryClaim(const State& state, Stream& stream, const StagedStep& staged, cons
     claim = {.token = pin.token,
              .taken_at = pin.takes ? state.index : 0,
              .earlier = DeliveriesOf(state, staged, pin.consumer.group),
-             .limits = pin.limits};
+             .limits = pin.limits,
+             .is_supposed = !IsKnownDelivered(&claim)};
   }
   claim.asked_at = std::max(claim.asked_at, std::min(pin.as_of, state.index));
   claim.handed = claim.handed || staged.complete();
@@ -281,7 +288,9 @@ void DescribeDeliveries(const State& state, const StagedStep& staged, const std:
                         GroupReleases& progress) {
   progress.deliveries = DeliveriesOf(state, staged, group);
   const Workers* const workers = FindWorkers(state.streams.at(staged.stream), group);
-  if (const Claim* const claim = FindClaim(workers, staged.step)) {
+  const Claim* const claim = FindClaim(workers, staged.step);
+  progress.is_supposed = workers != nullptr && progress.deliveries > 0 && !IsKnownDelivered(claim);
+  if (claim != nullptr) {
     progress.limits = claim->limits;
     progress.overran = claim->overran;
   }
@@ -293,8 +302,15 @@ void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep&
   // Workers may have gone on since the export, in the cluster that was lost.
   const std::uint32_t deliveries = std::max(progress.deliveries, state.may_lack_streams ? 1U : 0U);
   if (workers == nullptr || deliveries == 0) return;
-  workers->claims[staged.step] = {
-      .earlier = deliveries, .overran = progress.overran, .limits = progress.limits};
+  Claim& claim = workers->claims[staged.step];
+  if (deliveries < DeliveriesOf(claim)) return;
+  claim.is_supposed = (claim.earlier == 0 || claim.is_supposed) &&
+                      (progress.deliveries == 0 || progress.is_supposed);
+  claim.earlier = deliveries - (claim.handed ? 1 : 0);
+  // A worker that has taken it here came later than any in the export.
+  if (claim.token != Token{} || progress.deliveries == 0) return;
+  claim.overran = progress.overran;
+  claim.limits = progress.limits;
 }
 
 }  // namespace sluice::core

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <vector>
 
 #include "core/records/state.h"
@@ -32,6 +33,7 @@ struct Applicant {
   std::uint32_t races_lost = 0;
   const std::set<Step>* dropped = nullptr;  // Those of `opened` that it has let go of.
   WorkerLimits limits{};
+  std::span<const Token> doubted{};  // Its pins from before a loss, which are not in `opened`.
 };
 // As NextToRead, among the steps that no other open has. In place of the stream's end, it gives
 // kConflict, with a step, if one is set aside, or the worker has dropped one that no other has
@@ -67,7 +69,7 @@ void ForgetDeliveriesFrom(Workers& workers, Step first);
 // How many workers may have had the step. For any other group, 1 if a rank has opened it.
 [[nodiscard]] std::uint32_t DeliveriesOf(const State& state, const StagedStep& staged,
                                          const std::string& group);
-// For a step that an export takes, and that an import brings.
+// For a step that an export takes, and that an import brings, perhaps from several exports.
 void DescribeDeliveries(const State& state, const StagedStep& staged, const std::string& group,
                         GroupReleases& progress);
 void NoteEarlierDeliveries(const State& state, Stream& stream, const StagedStep& staged,

@@ -1,6 +1,7 @@
 #include "core/streams/doubt.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/cluster/disk_copies.h"
 #include "core/streams/beginnings.h"
@@ -63,6 +64,35 @@ std::map<std::string, Step> FirstLostToLaggards(const State& state, const Stream
   return firsts;
 }
 
+// Only other groups have lost anything with it.
+bool IsOnlyOthers(const StagedStep& staged, const std::string& group) {
+  const std::optional<std::size_t> place = FindGroup(staged, group);
+  return !(place && StillHolds(staged.holders.groups[*place])) &&
+         !staged.holders.awaits_subscriber &&
+         std::ranges::any_of(staged.holders.groups, StillHolds);
+}
+
+// Where that is after the stream's `first`.
+std::map<std::string, Step> FirstLostToEach(const State& state, const Stream& stream, Step first) {
+  std::map<std::string, Step> firsts;
+  if (!Vouched(state, stream) || stream.disk.out_of_order_at != 0) return firsts;
+  const std::vector<Step> dropped = StepsToDrop(state, stream);
+  const std::optional<Loss>& earlier = stream.loss;
+  for (const std::string& group : std::views::keys(stream.news.groups)) {
+    Step own = stream.closed() ? kMaxStep + 1 : stream.End();
+    if (earlier && !earlier->resumed_at) {
+      own = earlier->FirstFor(group);  // Nothing can have been put since.
+    } else if (earlier && earlier->Concerns(group) && !AllKnowOfLoss(stream, *earlier)) {
+      own = std::min(own, earlier->FirstFor(group));
+    }
+    const auto held = std::ranges::find_if_not(
+        dropped, [&](Step step) { return IsOnlyOthers(*state.FindLive(stream, step), group); });
+    if (held != dropped.end()) own = std::min(own, *held);
+    if (own > first) firsts.emplace(group, own);
+  }
+  return firsts;
+}
+
 StepSet DroppedWithPuts(const State& state, const Stream& stream) {
   StepSet dropped = AwaitsWriter(stream) ? stream.loss.value().dropped : StepSet();
   for (const Step step : StepsToDrop(state, stream)) {
@@ -116,14 +146,17 @@ void SalvageRecord(const State& state, Stream& stream) {
   const bool in_doubt = drops || !Vouched(state, stream) || !AtRest(stream);
   const bool closed = stream.closed() || (AwaitsWriter(stream) && stream.loss.value().was_closed);
   const StepSet dropped = DroppedWithPuts(state, stream);
-  const Loss loss{.first = FirstInDoubt(state, stream),
+  const Step first = FirstInDoubt(state, stream);
+  const Loss loss{.first = first,
                   .last_epoch = stream.epoch(),
                   .dropped = dropped,
                   .was_closed = closed && Vouched(state, stream),
                   .earlier_for = FirstLostToLaggards(state, stream),
                   .listed_from = ListedFrom(state, stream, dropped),
                   .lacks_list = AwaitsWriter(stream) && stream.loss.value().lacks_list,
-                  .kept = Kept(state, stream)};
+                  .kept = Kept(state, stream),
+                  .later_for = drops || stream.loss ? FirstLostToEach(state, stream, first)
+                                                    : decltype(Loss::later_for)()};
   if (!Vouched(state, stream)) {
     NoteUnknownGroups(stream);
     if (!stream.Unused()) stream.epochs.unvouched_in = stream.epochs.attempt;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/streams/holders.h"
 #include "core/streams/news.h"
 
 namespace sluice::core {
@@ -25,6 +26,7 @@ void TellOfGap(Stream& stream, Step lost, Step next, bool is_listed) {
     loss.first = std::min(loss.first, lost);
     if (!loss.Covers(next)) loss.resumed_at = next;
     loss.told.clear();
+    for (Step& later : std::views::values(loss.later_for)) later = std::min(later, lost);
     loss.is_of_gaps &= is_listed;
   }
   loss.last_epoch = stream.epoch();
@@ -95,6 +97,17 @@ void TellOfEarlierGaps(Stream& stream, const std::string& group, Step first) {
   std::optional<Loss>& loss = stream.loss;
   const std::optional<Step> gap = stream.gaps.passed.FirstFrom(first);
   if (loss && gap && *gap < loss->FirstFor(group)) loss->earlier_for[group] = *gap;
+}
+
+void TellOfReturn(Stream& stream, const StagedStep& staged) {
+  std::optional<Loss>& loss = stream.loss;
+  if (!loss || staged.step < loss->first || !loss->Covers(staged.step)) return;
+  for (auto& [group, first] : loss->later_for) {
+    const std::optional<std::size_t> place = FindGroup(staged, group);
+    if (first <= staged.step || !place || !StillHolds(staged.holders.groups[*place])) continue;
+    first = staged.step;
+    loss->told.erase(group);
+  }
 }
 
 void KeepGapsOfLoss(Stream& stream) {

@@ -27,6 +27,10 @@ void NoteStepsInDoubt(Stream& stream, Step lost, Step next);
 // several.
 void TellOfEarlierGaps(Stream& stream, const std::string& group, Step first);
 
+// For a step that is complete. If it was lost and has come back, as from an earlier export, the
+// groups that had been done with it may get it again, and so must hear of the loss from there.
+void TellOfReturn(Stream& stream, const StagedStep& staged);
+
 // Before its loss is replaced.
 void KeepGapsOfLoss(Stream& stream);
 // Before its loss is cut off at `first`, though nobody means to replace the steps from there on.

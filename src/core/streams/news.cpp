@@ -7,6 +7,7 @@
 #include "core/streams/gaps.h"
 #include "core/streams/origin.h"
 #include "core/streams/read_marks.h"
+#include "core/streams/worker_news.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -186,7 +187,10 @@ void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end) {
     return;
   }
   KeepAsLeaver(stream.news, name, std::move(group->second));
-  if (stream.loss) stream.loss->earlier_for.erase(name);
+  if (stream.loss) {
+    stream.loss->earlier_for.erase(name);
+    stream.loss->later_for.erase(name);
+  }
   ForgetMarksOf(stream, name);
   stream.news.groups.erase(group);
 }
@@ -202,6 +206,11 @@ void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& sta
   if (const std::optional<std::size_t> place = FindGroup(staged, consumer.group)) {
     found->second.read_with = staged.holders.groups[*place].released.members.size();
   }
+}
+
+void NoteTakenByWorker(Stream& stream, const Pin& pin) {
+  if (Group* const group = FindNoted(stream.news, pin.consumer.group))
+    NoteWorkerReached(*group, pin.worker, pin.step);
 }
 
 bool ReadsOn(const Stream& stream, const Consumer& consumer, const StagedStep& staged) {
@@ -229,6 +238,7 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
   ForEachNoted(stream.news, [&](Group& group) {
     group.releasers.by_archive.EraseFrom(rewind.first);
     group.releasers.by_others.EraseFrom(rewind.first);
+    LeaveWorkersBehind(group, rewind.first, stream.epochs.attempt);
     if (group.reached <= rewind.first) return;
     group.reached = rewind.first;
     LeaveBehind(group, stream.epochs.attempt);
@@ -250,7 +260,10 @@ void NoteRewind(Stream& stream, const Rewind& rewind) {
 }
 
 void NoteUnknownProgress(Stream& stream) {
-  ForEachNoted(stream.news, [](Group& group) { group.reached = kMaxStep + 1; });
+  ForEachNoted(stream.news, [](Group& group) {
+    group.reached = kMaxStep + 1;
+    for (WorkerNote& worker : std::views::values(group.workers)) worker.is_unsure = true;
+  });
 }
 
 void NoteUnknownGroups(Stream& stream) {
@@ -265,6 +278,14 @@ void NoteLoss(Stream& stream, Loss loss) {
   NoteUnknownProgress(stream);
 }
 
+void NoteResumed(Stream& stream, Epoch epoch, const Resume& resume) {
+  Group* const group = FindNoted(stream.news, resume.consumer.group);
+  if (group != nullptr &&
+      (resume.is_new || PredatesImport(stream, epoch, resume.consumer, resume.worker))) {
+    NoteWorkerArrived(*group, resume, stream.epochs.attempt);
+  }
+}
+
 void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now) {
   const Consumer& consumer = postpone.consumer;
   const std::optional<Step> lost_from =
@@ -276,6 +297,9 @@ void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogInd
       (!named && stream.news.postponed.size() >= kMostUnnamedPostponed)) {
     return;
   }
+  if (named && EraOf(epoch) == stream.epochs.era && epoch <= stream.epoch()) {
+    NoteWorkerShown(group->second, postpone.worker, AttemptOf(epoch));
+  }
   Postponed& noted = stream.news.postponed[consumer];
   if (noted.epoch != epoch || noted.lost_from != lost_from) noted = {epoch, lost_from, now};
 }
@@ -285,6 +309,8 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
   const auto postponed = stream.news.postponed.find(confirm.consumer);
   const bool noted = postponed != stream.news.postponed.end();
   if (confirm.postponed_by) {
+    if (Group* const group = FindNoted(stream.news, confirm.consumer.group))
+      ConfirmShownToWorkers(*group, stream.epochs.attempt);
     if (!noted || postponed->second.at > *confirm.postponed_by) return;
     epoch = postponed->second.epoch;
     confirm.lost_from = postponed->second.lost_from;
@@ -299,6 +325,8 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
     Group& group = *noted;
     const Rank rank = confirm.consumer.rank;
     CatchUp(group, rank, {.heard = AttemptOf(epoch)}, stream.epochs.attempt);
+    NoteWorkerHeard(group, confirm.worker, AttemptOf(epoch), stream.epochs.attempt);
+    if (confirm.postponed_by) CoverWorkers(group, AttemptOf(epoch));
     if (group.newcomers && group.ranks <= rank && rank < kMaxRanks) {
       Attempt& heard = group.newcomers->heard[rank];
       heard = std::max(heard, AttemptOf(epoch));
@@ -329,9 +357,12 @@ std::optional<Attempt> LastReadIn(const Stream& stream, const Consumer& consumer
 }
 
 Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
-  if (resume.is_new || PredatesImport(stream, epoch, resume.consumer)) {
+  if (resume.is_new || PredatesImport(stream, epoch, resume.consumer, resume.worker)) {
     const std::optional<Behind> behind = WhereBehind(stream, resume.consumer);
-    return behind ? stream.epochs.era + behind->heard : stream.epoch();
+    Attempt heard = behind ? behind->heard : stream.epochs.attempt;
+    if (const Group* const group = FindNoted(stream.news, resume.consumer.group))
+      heard = std::min(heard, HeardByWorker(*group, resume.worker).value_or(heard));
+    return stream.epochs.era + heard;
   }
   if (EraOf(epoch) == stream.epochs.era) return epoch;
   // Rewinds that only the reader knows of went with the salvage.
@@ -353,6 +384,7 @@ bool GroupKnowsOfLoss(const Stream& stream, const Loss& loss, const std::string&
   const auto group = stream.news.groups.find(name);
   const auto told = loss.told.find(name);
   if (group == stream.news.groups.end() || IsRetiredWhole(stream, name, group->second)) return true;
+  if (loss.later_for.contains(name) && !loss.Concerns(name)) return true;
   if (told == loss.told.end()) return false;
   const RankSet& ranks = told->second;
   for (Rank rank = ranks.full() ? ranks.count : 0; rank < group->second.ranks; ++rank) {

@@ -16,6 +16,8 @@ void NoteSubscriber(Stream& stream, const ConsumerGroup& named, Step first);
 void ForgetNewsFromRank(Stream& stream, const std::string& name, Rank end);
 // The consumer is opening or releasing the step, and so its group may keep results of it.
 void NoteReached(Stream& stream, const Consumer& consumer, const StagedStep& staged);
+// The same, for the one of its workers that pins it.
+void NoteTakenByWorker(Stream& stream, const Pin& pin);
 // It surely has the step, or is done with it, and so has gone on to the step's attempt.
 void NoteRead(Stream& stream, const Consumer& consumer, const StagedStep& staged);
 // Whether that would be its first read in the attempt, or its group's.
@@ -30,6 +32,8 @@ void NoteLoss(Stream& stream, Loss loss);
 void NoteUnknownProgress(Stream& stream);
 // So may the groups themselves, and later attempts, if more is lost than the last second.
 void NoteUnknownGroups(Stream& stream);
+// For a reader that was last in `epoch`. See streams/worker_news.h.
+void NoteResumed(Stream& stream, Epoch epoch, const Resume& resume);
 // `epoch` is the one that the consumer's program has heard of.
 void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm);
 void NotePostponed(Stream& stream, Epoch epoch, const Postpone& postpone, LogIndex now);

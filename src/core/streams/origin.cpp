@@ -13,9 +13,11 @@ bool ComesByImport(const Stream& stream, Step step) {
   return TookRecordInThisEra(stream) && stream.origin.value().steps.Has(step);
 }
 
-bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer) {
+bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer,
+                    WorkerName worker) {
   return epoch == stream.epochs.era && TookRecordInThisEra(stream) &&
-         stream.origin.value().epoch > epoch && EpochToResume(stream, epoch, {consumer}) > epoch;
+         stream.origin.value().epoch > epoch &&
+         EpochToResume(stream, epoch, {.consumer = consumer, .worker = worker}) > epoch;
 }
 
 }  // namespace sluice::core

@@ -12,6 +12,7 @@ namespace sluice::core {
 [[nodiscard]] bool ComesByImport(const Stream& stream, Step step);
 // Whether a reader in `epoch` began before the stream's record came. The rewinds in that record are
 // news to it only if they are to its consumer, so it must resume as a new reader does.
-[[nodiscard]] bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer);
+[[nodiscard]] bool PredatesImport(const Stream& stream, Epoch epoch, const Consumer& consumer,
+                                  WorkerName worker);
 
 }  // namespace sluice::core

@@ -19,8 +19,10 @@ bool IsSound(const RankSet& ranks) {
 bool IsSound(const Group& group, Attempt present) {
   const auto is_ahead = [&](const Behind& at) { return std::max(at.heard, at.read) > present; };
   const auto is_past = [&](Attempt attempt) { return attempt <= present; };
+  const auto was_owed = [&](const WorkerNote& note) { return note.heard < present; };
   const std::optional<Newcomers>& newcomers = group.newcomers;
-  return group.ranks <= kMaxRanks && group.behind.Sound() && group.behind.End() <= group.ranks &&
+  return std::ranges::all_of(std::views::values(group.workers), was_owed) &&
+         group.ranks <= kMaxRanks && group.behind.Sound() && group.behind.End() <= group.ranks &&
          !group.behind.AnyValue(is_ahead) && group.latest_ranks <= kMaxRanks &&
          group.releasers.by_archive.Sound() && group.releasers.by_others.Sound() &&
          (!newcomers || (is_past(newcomers->group_read) &&
@@ -107,6 +109,8 @@ void CopyFields(const Stream& from, Stream& to, const auto& is_wanted) {
 void Unbind(Subscriptions& subscriptions) {
   for (Subscriber& subscriber : std::views::values(subscriptions.groups)) {
     subscriber.lag.held.clear();
+    subscriber.lag.had.clear();
+    subscriber.lag.taken_back = {};
     subscriber.has_default_terms = subscriber.has_rejoined = false;
     if (subscriber.workers) subscriber.workers = Workers{};
   }
@@ -116,7 +120,10 @@ void Unbind(Subscriptions& subscriptions) {
 
 // Clears the parts of its fields that mean something only to one ledger, or to running processes.
 void Unbind(Stream& record) {
-  for (Group& group : std::views::values(record.news.groups)) group.declared_at = 0;
+  for (Group& group : std::views::values(record.news.groups)) {
+    group.declared_at = 0;
+    group.newest_worker = 0;
+  }
   for (PastRewind& rewind : record.epochs.rewinds) rewind.token = {};
   for (GroupClaim& claim : std::views::values(record.claims)) {
     claim = {.folder = claim.folder, .path = claim.path, .binds = claim.binds, .beat = 1};

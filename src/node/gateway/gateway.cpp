@@ -499,8 +499,11 @@ Gateway::Answer Gateway::Open(wire::Open open, Instant deadline, const Instant& 
       auto synced = CatchUp();
       co_await synced;
     } else {
+      const auto held_for = std::chrono::floor<Timeout>(self_.loop.Now() - clock.began());
       auto concluding = Conclude(open, found, pin, deadline);
       std::optional<wire::Reply::What> answer = co_await concluding;
+      if (auto* opened = answer ? std::get_if<wire::Opened>(&*answer) : nullptr)
+        opened->held_for = held_for;
       if (answer) co_return std::move(*answer);
     }
   }
@@ -515,6 +518,7 @@ core::Pin Gateway::PinFor(const wire::Open& open) const {
   pin.as_of = state_.index;
   pin.takes = open.role != wire::ReaderRole::kRank;
   pin.limits = open.limits;
+  pin.worker = open.worker;
   if (ExpectsLittle(open)) pin.gateway = self_.id();
   return pin;
 }

@@ -213,7 +213,7 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
   return SearchToOpen(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
     if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
-    if (core::PredatesImport(stream, open.epoch, consumer)) {
+    if (core::PredatesImport(stream, open.epoch, consumer, open.worker)) {
       told = Fail(Code::kDataLost, "the stream was imported");
     }
     // A loss is told before the rewinds that followed it.
@@ -243,10 +243,10 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     }
     Result<const core::StagedStep*> found = told.and_then([&] {
       if (is_worker) {
-        return core::NextToTake(
-            state_, open.stream, stream,
-            {consumer, open.pin.token, open.pin.session, *open.next_after, open.known_incomplete,
-             open.role == wire::ReaderRole::kWorker, races_lost, &open.dropped, open.limits});
+        return core::NextToTake(state_, open.stream, stream,
+                                {consumer, open.pin.token, open.pin.session, *open.next_after,
+                                 open.known_incomplete, open.role == wire::ReaderRole::kWorker,
+                                 races_lost, &open.dropped, open.limits, open.doubted});
       }
       return open.next_after
                  ? core::NextToRead(state_, open.stream, stream, consumer, *open.next_after,
@@ -260,9 +260,9 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
     }
     // What Next passes over may have been released by a job of another size.
     const Step next = found ? (*found)->step : kMaxStep;
-    return core::CheckDealtTo(state_, stream, consumer.group, open.ranks,
-                              open.next_after ? 0 : open.pin.step,
-                              open.next_after ? next : open.pin.step)
+    return core::CheckDealtToReader(state_, stream, consumer.group, open.ranks,
+                                    open.next_after ? 0 : open.pin.step,
+                                    open.next_after ? next : open.pin.step, open.began_at)
         .and_then([&] {
           const bool ends = open.next_after && !found && found.error().code == Code::kEndOfStream;
           return ends ? core::CheckNotReplaced(state_, open.stream, stream, consumer.group,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import Lab, declaration, expect, filled, open_bug
+from lab import Lab, declaration, expect, filled
 
 
 @pytest.mark.parametrize(
@@ -26,7 +26,6 @@ def test_import_forgets_workers_limits(lab: Lab, trigger: bool, limit: str, scri
     assert cluster.sluice("work", "s", "plots", "--", "echo", "ran").must().out == b"ran\n"
 
 
-@open_bug("later_import_forgets_deliveries")
 def test_later_import_forgets_deliveries(lab: Lab, trigger: bool) -> None:
     """An earlier export has brought the step already."""
     old = lab.up("--nodes", 3, name="job-1")

@@ -1,21 +1,14 @@
 """Each step lists those that were skipped before it, even after a restart.
 
-A monitor with `max_lag` dies with steps 0 and 1 open, and a put takes the room of step 0. Right:
-the restarted monitor gets step 1, which lists step 0. Got: step 1 lists nothing, so the monitor
-takes it for the first. Step 0 is listed only with a later step. 0.6.0 passes, as it skips neither.
-
-Cause: core/steps/skips.cpp. NoteHanded binds the skips to a step only when it is first handed out,
-and SkipFor now also skips steps that are older than one which has been handed out.
-
-Rule: a skip is bound to the next later step that the group still holds, if that is begun.
+A monitor with `max_lag` dies with steps 0 and 1 open, and a put takes the room of step 0. The
+restarted monitor gets step 1, which lists step 0.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 
 SIZE = 35 * MIB
 
 
-@open_bug("deserted_skip_is_told_late")
 def test_deserted_skip_is_told_late(lab: Lab, trigger: bool) -> None:
     client = lab.up("--nodes", 6, "--flash", 0).connect()
     client.subscribe("s", "monitor", max_lag=2)

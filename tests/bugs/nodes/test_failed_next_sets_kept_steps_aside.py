@@ -1,29 +1,16 @@
-"""After a reboot, each `next` that times out sets a step aside that no worker has ever had.
-
-Promise: a step is set aside only when it is dropped at `max_deliveries`, a node's trouble takes no
-step from the workers, and any call may be repeated after a retryable error.
+"""After a reboot, a `next` that times out sets no step aside.
 
 A closed stream's backlog is durable, and all hosts reboot. Their disks then hang for a few seconds,
-so a worker with `max_deliveries=1` gets `unavailable`, and calls again. Once the disks are back, it
-never gets the steps that those calls had chosen, and is told that their "delivery 1 ended without
-a release". With no failed call it gets every step.
-
-Cause: `TryClaim` (src/core/steps/workers.cpp) stores the delivery that a salvage only supposes as
-`earlier`. `NoteUnseen` undoes the failed open's `handed`, but leaves the claim, and `HasReached`
-then counts that supposed delivery, which it does not for a step without a claim.
-
-Rule: an open that no program has seen leaves a claim as it was, and only deliveries that are known
-to have happened set a step aside.
+so a worker with `max_deliveries=1` gets `unavailable`, and calls again. It gets every step.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug, run
+from lab import MIB, Lab, declaration, error_of, expect, filled, run
 from lab.flash import FLASH, await_spills, durable_steps
 from sluice.errors import EndOfStreamError, UnavailableError
 
 SIZE = 4 * MIB
 
 
-@open_bug("failed_next_sets_kept_steps_aside")
 def test_failed_next_sets_kept_steps_aside(lab: Lab, trigger: bool) -> None:
     disk = lab.disk("disk", "128m").folder
     cluster = lab.nodes(3, *FLASH)

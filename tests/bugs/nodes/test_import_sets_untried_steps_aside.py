@@ -1,25 +1,18 @@
-"""After an accepted loss, workers with `max_deliveries=1` get none of an imported backlog.
-
-Promise: a step is set aside only when it is dropped at `max_deliveries`, and an export carries a
-group's unread steps to the next cluster.
+"""After an accepted loss, workers with `max_deliveries=1` get all of an imported backlog.
 
 A job exports its backlog, which no worker has had. The next job starts from the same cluster file
-on cleared disks, accepts that loss, and imports. A worker with `max_deliveries=1` hears of the
-loss, and then gets no step, since all are set aside. With a new cluster file it gets every one.
-
-Cause: such a cluster `may_lack_streams`, so `NoteEarlierDeliveries` (src/core/steps/workers.cpp)
-supposes one delivery of each step, and stores that in a claim, where `HasReached` counts it.
-
-Rule: only deliveries that are known to have happened set a step aside.
+on cleared disks, accepts that loss, and imports.
 """
 
-from lab import THREE, Lab, declaration, error_of, expect, filled, open_bug
+import pytest
+
+from lab import THREE, Lab, declaration, error_of, expect, filled
 
 STEPS = range(3)
 
 
-@open_bug("import_sets_untried_steps_aside")
-def test_import_sets_untried_steps_aside(lab: Lab, trigger: bool) -> None:
+@pytest.mark.parametrize("exports_again", [False, True])
+def test_import_sets_untried_steps_aside(lab: Lab, trigger: bool, exports_again: bool) -> None:
     cluster = lab.nodes(3)
     cluster.start_all()
     client = cluster.connect()
@@ -37,6 +30,13 @@ def test_import_sets_untried_steps_aside(lab: Lab, trigger: bool) -> None:
         cluster = lab.nodes(3, name="other")
         cluster.start_all()
     cluster.sluice("import", "--from", "saved").must()
+    # Nor does the next export turn a supposed delivery into a known one.
+    if exports_again:
+        cluster.sluice("export", "--to", "again")  # This and its import also tell of the loss.
+        cluster.wipe(*THREE)
+        cluster = lab.nodes(3, name="third")
+        cluster.start_all()
+        cluster.sluice("import", "--from", "again")
     worker = cluster.connect().worker("s", "plots", max_deliveries=1, timeout=2)
     had: list[int] = []
 

@@ -1,21 +1,13 @@
 """A job that has had every step of a closed stream gets the stream's end.
 
 The model declares a new size of the group at step 2, and a job of that size takes over the backlog.
-Step 2 is rewound, and the stream is closed. The job gets `conflict`: the group "has gone on with
-ranks=1, so a job of 2 has not had all of its steps". A job of the old size, which has had none of
-them, gets a clean end.
-
-Cause: `CheckNotReplaced` in src/core/steps/group_ranks.cpp goes by the size that the newest
-remembered step declares, and by `read_with` only if no step is remembered.
-
-Rule: a job is replaced only if one of another size has read since.
+Step 2 is rewound, and the stream is closed. Only the job of the old size has been replaced.
 """
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, declaration, error_of, expect, filled
 
 
-@open_bug("rewind_calls_resized_job_replaced")
 def test_rewind_calls_resized_job_replaced(lab: Lab, trigger: bool) -> None:
     client = lab.up().connect()
     writer = client.writer("s")
@@ -32,3 +24,5 @@ def test_rewind_calls_resized_job_replaced(lab: Lab, trigger: bool) -> None:
     assert isinstance(error_of(job[0].next), sluice.errors.RewoundError)
     end = error_of(job[0].next)
     expect(isinstance(end, sluice.errors.EndOfStreamError), end)
+    replaced = error_of(client.reader("s", "g", 0, ranks=1).next)
+    expect(isinstance(replaced, sluice.errors.ConflictError), replaced)

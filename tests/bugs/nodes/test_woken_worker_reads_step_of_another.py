@@ -1,12 +1,4 @@
-"""A worker that was suspended inside `next` still reads a step that another has taken and freed.
-
-Cause: the answer to `next` brings a plan, which spares the first get its question to the ledger
-(src/client/reading/reading.cpp, Reading::Locate). Reading::JustOpened counts the plan's age from
-when the answer was read, and a suspended process reads it late.
-
-Rule: whatever a client trusts for a time is dated from its request, or from the lease's last
-renewal, and not from the arrival of the answer.
-"""
+"""A worker that was suspended inside `next` cannot read a step that another has taken and freed."""
 
 import os
 import signal
@@ -15,7 +7,7 @@ import time
 import numpy as np
 
 import sluice
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 WORKER = """
 worker = client.worker(STREAM, "w")
@@ -58,9 +50,8 @@ def answer_to_woken_worker(lab: Lab, client: sluice.Client, stream: str, trigger
     return sleeper.stdout.readline().decode().strip()
 
 
-@open_bug("woken_worker_reads_step_of_another")
 def test_woken_worker_reads_step_of_another(lab: Lab, trigger: bool) -> None:
-    """Without the trigger it is suspended just after its `next`. Seven tries in eight show it."""
+    """Without the trigger it is suspended just after its `next`."""
     client = lab.up().connect()
     for stream in "abcd":
         said = answer_to_woken_worker(lab, client, stream, trigger)

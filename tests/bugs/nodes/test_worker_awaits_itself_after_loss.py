@@ -1,21 +1,10 @@
-"""After a reboot that lost a step, a worker that has a batch open never sees the stream's end.
-
-Promise: a worker stands by only until the other workers have released their steps. A step that was
-open during a salvage gives its bytes if it was kept.
+"""After a reboot that lost a step, a worker that has a batch open still sees the stream's end.
 
 A lone worker has a durable step open when all nodes' hosts reboot. The model rewinds to its next
-step, puts that, and closes. The worker hears of the loss and of the rewind, and takes the other
-steps. It then gets `not_yet` for good: "another worker has yet to release" its own step. A loop
-that fills a batch until the stream ends, as the manual's loader does, never comes to release it.
-
-Cause: `LearnOfLoss` (src/client/reading/reading.cpp) marks the open as doubted, and `Recognise`
-never clears that for a worker. So `OwnSteps` leaves it out, and `NextToTake`
-(src/core/steps/workers.cpp) does not count it for `has_one`, though its pin is still renewed.
-
-Rule: whether a pin is the applicant's own goes by the pin, and not by what the reader still lists.
+step, puts that, and closes. The worker must not stand by for its own step.
 """
 
-from lab import MIB, Lab, declaration, error_of, expect, filled, open_bug
+from lab import MIB, Lab, declaration, error_of, expect, filled
 from lab.flash import FLASH, await_spills, durable_steps
 from sluice.errors import DataLostError, EndOfStreamError, RewoundError
 
@@ -23,7 +12,6 @@ SIZE = 4 * MIB
 STEPS = 15
 
 
-@open_bug("worker_awaits_itself_after_loss")
 def test_worker_awaits_itself_after_loss(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, *FLASH)
     cluster.start_all()

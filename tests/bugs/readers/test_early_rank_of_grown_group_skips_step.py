@@ -17,9 +17,10 @@ def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
     # The next job has four ranks, so rank 1 now reads a part that was rank 0's.
     readers = [cluster.connect().reader("s", "g", rank, ranks=4) for rank in range(4)]
     if trigger:
-        expect(
-            isinstance(error_of(readers[1].next), sluice.errors.ConflictError), "it passes step 0"
-        )
+        readers[1].timeout = 1
+        early = error_of(readers[1].next)
+        expect(isinstance(early, sluice.errors.NotYetError) and "job of 4" in str(early), early)
+        readers[1].timeout = readers[0].timeout
     with cluster.connect().writer("s") as model:
         model.put(1, filled(4), declaration(4, consumers={"g": 4}))
 

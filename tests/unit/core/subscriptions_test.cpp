@@ -391,17 +391,23 @@ TEST(MaxLagInFullMemory, ADeadRankDoesNotStallTheModel) {
 // What each rank of a monitor has done with the only step that memory holds.
 enum class Left : std::uint8_t { kUnopened, kOpen, kByDying, kDropped, kByScript, kReleased };
 
-bool GivesWayWhenLeft(const std::vector<Left>& ranks) {
+bool GivesWayWhenLeft(const std::vector<Left>& ranks, bool together = false) {
   Rig rig;
   Followed ocean{rig};
   ocean.declaration.arrays = StepOf(40 * kMiB).arrays;
   ocean.Subscribe("monitor", {.ranks = static_cast<std::uint32_t>(ranks.size()), .max_lag = 1});
   EXPECT_TRUE(ocean.Puts(0, 1));
   const Generation generation = rig.Find("ocean", 0)->generation;
+  const auto pin_of = [](Rank rank) {
+    return core::Pin{0, {"monitor", rank}, Token{rank + 1}, 0, SessionId{rank + 1}};
+  };
+  for (Rank rank = 0; together && rank < ranks.size(); ++rank) {
+    if (ranks[rank] != Left::kUnopened) ocean.Must(pin_of(rank));
+  }
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
     const Left left = ranks[rank];
-    const core::Pin pin{0, {"monitor", rank}, Token{rank + 1}, 0, SessionId{rank + 1}};
-    if (left != Left::kUnopened) ocean.Must(pin);
+    const core::Pin pin = pin_of(rank);
+    if (left != Left::kUnopened && !together) ocean.Must(pin);
     if (left == Left::kByDying)
       rig.Apply(core::StepCommand{generation, core::EndPins{pin.session}});
     if (left == Left::kDropped || left == Left::kByScript)
@@ -426,6 +432,16 @@ TEST(MaxLagInFullMemory, ADesertedStepGivesWayUnlessRanksWouldSeeDifferentSteps)
   EXPECT_FALSE(GivesWayWhenLeft({kByDying, kOpen}));
   EXPECT_FALSE(GivesWayWhenLeft({kReleased, kUnopened}));
   EXPECT_FALSE(GivesWayWhenLeft({kDropped, kUnopened}));
+}
+
+TEST(MaxLagInFullMemory, SeveralRanksDesertAStepThatAllHadTogetherAndNoneFinished) {
+  using enum Left;
+  EXPECT_TRUE(GivesWayWhenLeft({kByDying, kDropped, kByDying}, /*together=*/true));
+  for (const Left other : {kUnopened, kOpen, kByScript, kReleased}) {
+    EXPECT_FALSE(GivesWayWhenLeft({kByDying, other}, /*together=*/true));
+  }
+  // The second may be of another job than the first.
+  EXPECT_FALSE(GivesWayWhenLeft({kByDying, kByDying}));
 }
 
 TEST(MaxLagInFullMemory, GivesWayToAnotherStreamsBacklog) {
