@@ -16,13 +16,13 @@ have them work on different steps, which is worse than a wait.
 
 The second idea let a group of several ranks desert a step if all or none of them had finished with it. A model showed
 two ways in which ranks then saw different steps: an earlier job's unpin counted for a restarted rank, and a rank that was
-only paused counted as one that had not read. So such groups never desert a step. That needs a record of which ranks
+only paused counted as one that had not read. It needs [a record](half_killed_monitor_stops_model.md) of which ranks
 have had the step since the group last came back to it. The tests are test_restarted_ranks_see_different_steps.py and
 test_paused_rank_sees_skipped_step.py.
 
 **Test.** tests/bugs/limits/test_dead_monitor_stops_model.py, and `ADesertedStepGivesWayUnlessRanksWouldSeeDifferentSteps`.
 
 **Cost.** A reader with `max_lag` that is paused for over 3 s, or has unpinned its step, may find it skipped. Two cases
-still hold a step until the group returns or unsubscribes: a script that ended between its get and its release, and [a job
-of several ranks](half_killed_monitor_stops_model.md) that died. The window has a step for that, so the model waits only if memory
+still hold a step until the group returns or unsubscribes: a script that ended between its get and its release, and a job
+that died when only some of its ranks had opened or released the step. The window has a step for that, so the model waits only if memory
 holds just one.

@@ -1,15 +1,14 @@
 # resized_reader_conflicts_at_backlog
 
-**Found by** a model, testing release 0.6.0.
+**Fixed.** **Found by** a model, testing release 0.6.0.
 
-**How it showed.** A job of readers with a new size starts beside its model, and gets `conflict` at the backlog. The last job left a step for two
-ranks. The next has three, and its readers call before its model has declared a step. A moment later the same call succeeds.
+**How it showed.** The last job left a step for two ranks. The next had three, and its readers called before its model had declared a step. They got `conflict`.
 
-**Cause.** `CheckDealtTo` in src/core/steps/group_ranks.cpp knows only the sizes declared so far.
+**Cause.** `CheckDealtTo` knew only the sizes declared so far, and a backlog was dealt anew only as a reader began.
 
-**Fix.** **Open.** The rule that its finder proposes: an error that the model's next declaration would end is a wait, and so `not_yet`. Nothing was
-tried.
+**Fix.** A reader that has had no step says when it began, and waits while the stream is open and nothing has been declared since. If its size is then
+declared, the gateway has it resume, which deals it the backlog. Any other size gives `conflict`, so a mistyped one does not wait for ever beside a running model.
 
-**Test.** `test_resized_reader_conflicts_at_backlog`, which is expected to fail.
+**Test.** `test_resized_reader_conflicts_at_backlog`.
 
-**Cost.** None.
+**Cost.** A wrong size on an open stream whose model has stopped gives `not_yet` at the timeout, with the same words, and not `conflict` at once.

@@ -1,15 +1,15 @@
 # woken_worker_reads_step_of_another
 
-**Found by** a model, testing release 0.6.0.
+**Fixed.** **Found by** a model, testing release 0.6.0.
 
-**How it showed.** A worker that was suspended inside `next` still reads a step that another has taken and freed.
+**How it showed.** A worker that was suspended inside `next` still read a step that another had taken and freed.
 
-**Cause.** The answer to `next` brings a plan, which spares the first get its question to the ledger (src/client/reading/reading.cpp,
-Reading::Locate). Reading::JustOpened counts the plan's age from when the answer was read, and a suspended process reads it late.
+**Cause.** The answer to `next` brings a plan, and perhaps the bytes, which the client trusts for 20 ms. It counted those from when it read the answer.
 
-**Fix.** **Open.** The rule that its finder proposes: whatever a client trusts for a time is dated from its request, or from the lease's last renewal,
-and not from the arrival of the answer. Without the trigger it is suspended just after its `next`. Seven tries in eight show it. Nothing was tried.
+**Fix.** The gateway says how long it had held the request. The answer cannot be older than the request plus that time, whatever the two clocks show, and the
+20 ms count from there. Counting from the request alone would have cost a round trip to every reader that waits for its step. A rank is allowed 400 ms more,
+since the ranks of a crowded host often read an answer late, its lease lasts far longer, and no other reader takes its step.
 
-**Test.** `test_woken_worker_reads_step_of_another`, which is expected to fail.
+**Test.** `test_woken_worker_reads_step_of_another`.
 
-**Cost.** None.
+**Cost.** A worker whose open took over 20 ms on the way asks the gateway once more.
