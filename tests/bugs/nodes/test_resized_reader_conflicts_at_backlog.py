@@ -19,7 +19,8 @@ def test_resized_reader_conflicts_at_backlog(lab: Lab, trigger: bool) -> None:
     expect(error is None or isinstance(error, sluice.errors.RetryableError), error)
     if not trigger:
         return
-    assert isinstance(error_of(mistyped.next), sluice.errors.RetryableError)
+    while "job of 4" not in str(error := error_of(mistyped.next)):
+        assert isinstance(error, sluice.errors.RetryableError)
     model.put(1, filled(8), declaration(8, consumers={"g": 3}))
     reader.timeout = mistyped.timeout = 30
     expect([reader.next().number for _ in range(2)] == [0, 1], "it did not take over the backlog")

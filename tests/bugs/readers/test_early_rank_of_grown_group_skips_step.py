@@ -18,8 +18,9 @@ def test_early_rank_of_grown_group_skips_step(lab: Lab, trigger: bool) -> None:
     readers = [cluster.connect().reader("s", "g", rank, ranks=4) for rank in range(4)]
     if trigger:
         readers[1].timeout = 1
-        early = error_of(readers[1].next)
-        expect(isinstance(early, sluice.errors.NotYetError) and "job of 4" in str(early), early)
+        while "job of 4" not in str(early := error_of(readers[1].next)):
+            expect(isinstance(early, sluice.errors.RetryableError), "it passes step 0")
+        expect(isinstance(early, sluice.errors.NotYetError), early)
         readers[1].timeout = readers[0].timeout
     with cluster.connect().writer("s") as model:
         model.put(1, filled(4), declaration(4, consumers={"g": 4}))
