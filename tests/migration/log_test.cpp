@@ -1,6 +1,7 @@
 // Logs of disorderly use, which earlier releases applied. See journal/trials/record_logs*.cpp.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "core/budget/dormancy.h"
@@ -246,7 +247,11 @@ void ExpectConvertedWhole(int version, const auto& old_migration) {
     for (const std::string& name : NamesInLogs()) {
       const auto* const in_use = old.state().FindStream(name);
       const auto was = in_use != nullptr ? *in_use : Recall(old.state(), name);
-      const core::Stream* const kept = state.FindStream(name);
+      const bool has_skipped = std::ranges::any_of(steps_before_entry, [&](const auto& step) {
+        return step.second.stream == name && !state.steps.contains(step.first);
+      });
+      const core::Stream* const kept =
+          has_skipped ? &streams_before_entry.at(name) : state.FindStream(name);
       const core::Stream is = kept != nullptr ? *kept : core::Recall(state, name);
       EXPECT_EQ(std::pair(is.epoch(), is.closed()), std::pair(was.epoch(), was.closed())) << name;
       ExpectSame(is.history.freed, was.history.freed);
