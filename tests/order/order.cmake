@@ -53,6 +53,13 @@ set_tests_properties(
   Window.ThatIsDeclaredOutlastsAnyOtherStreams
   WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/false
   WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/true
+  bugs.upgrade.a_busy_store_is_repaired
+  bugs.upgrade.a_busy_store_opens_whole
+  bugs.upgrade.an_earlier_store_is_not_deleted_unread
+  bugs.upgrade.an_earlier_store_keeps_its_flash_through_a_reboot
+  bugs.upgrade.an_earlier_store_opens_whole
+  bugs.upgrade.an_earlier_store_survives_a_restart_and_a_loss
+  bugs.upgrade.no_command_replaces_an_earlier_store
   simulator.lost_voters
   simulator.racks
   PROPERTIES COST 120 TIMEOUT 1800)
