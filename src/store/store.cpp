@@ -53,7 +53,9 @@ class TieredStore final : public Store {
     // Asked first, so that the end of a check is never seen without the damage that it found.
     const bool suspect = flash_ && flash_->Suspect();
     const bool verifying = check_.running();
+    const std::uint64_t damaged_files = flash_ ? flash_->damaged_files() : 0;
     StoreNews news = index_->TakeNews();
+    news.damaged_files = damaged_files;
     news.verifying = verifying;
     news.directory_bytes = for_directories_;
     news.served_ranks = served_.served_ranks.exchange(false);
@@ -90,6 +92,9 @@ class TieredStore final : public Store {
   }
   void GiveUpMissingFlash() override {
     if (flash_) flash_->GiveUpMissing();
+  }
+  void RemoveDamagedFiles(std::uint64_t first_so_many) override {
+    if (flash_) flash_->RemoveDamaged(first_so_many);
   }
   void SetUnseenThrough(std::optional<Generation> newest) override {
     index_->SetUnseenThrough(newest);

@@ -82,6 +82,8 @@ struct StoreNews {
   // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
   bool flash_blocked = false;
   bool verifying = false;     // Some of what an earlier process left in memory may yet prove bad.
+  // How many damaged spill files have so far had their last sound record taken out.
+  std::uint64_t damaged_files = 0;
   bool served_ranks = false;  // A put or a get has come.
   // Spill files that have yet to be taken back may hold generations up to this one.
   std::optional<Generation> unread_through{};
@@ -140,6 +142,9 @@ class Store {
   virtual void HurrySpills(bool hurry) = 0;
   // Ends StoreOptions::some_flash_is_missing.
   virtual void GiveUpMissingFlash() = 0;
+  // A file that seems damaged may be a copy that is still being made. So it stays, and is read
+  // again, until this call with a StoreNews::damaged_files that counts it.
+  virtual void RemoveDamagedFiles(std::uint64_t first_so_many) = 0;
   // Memory that is out of reach may hold generations up to this one, so none is proven absent.
   virtual void SetUnseenThrough(std::optional<Generation> newest) = 0;
   // Spills leave this much of the file system free, and count it as full otherwise.

@@ -57,6 +57,7 @@ class Keeper {
   void StartRebuilds();
   void Hear(const store::StoreNews& news);
   void Log(const store::StoreNews& news);
+  void RemoveDamagedFiles(std::uint64_t first_so_many);
   // With `doubt`, the node does not count as whole until every step has been counted.
   void StartOver(bool doubt);
   [[nodiscard]] std::function<void(Generation)> Rechecker();
@@ -90,6 +91,7 @@ class Keeper {
   Auditor auditor_;
 
   bool audited_ = false;
+  std::uint64_t damaged_files_removed_ = 0;
   bool verifying_ = false;
   bool gathering_ = false;      // The store is part of the way through GatherFreePages.
   bool flash_suspect_ = false;  // One that hangs is not: no copy there counts.

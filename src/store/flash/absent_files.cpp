@@ -14,6 +14,11 @@ void AbsentFiles::Add(const SegmentFile& file) {
   PublishEnd();
 }
 
+void AbsentFiles::Remove(const SegmentFile& file) {
+  if (const auto taken = files_.extract(KeyOf(file))) bytes_ -= taken.mapped().bytes;
+  PublishEnd();
+}
+
 void AbsentFiles::TakeThoseWith(Generation generation, const IsBack& is_back) {
   TakeFrom({generation, {}}, is_back);
 }

@@ -1,4 +1,5 @@
-// The spill files that have vanished under this process. They may only have been moved away.
+// The spill files that have vanished under this process, or are not all there. They may only have
+// been moved away, or be on their way back.
 #pragma once
 
 #include <atomic>
@@ -25,6 +26,7 @@ class AbsentFiles {
   explicit AbsentFiles(std::uint64_t most_bytes) : most_bytes_(most_bytes) {}
 
   void Add(const SegmentFile& file);
+  void Remove(const SegmentFile& file);
   [[nodiscard]] bool Has(const SegmentFile& file) const { return files_.contains(KeyOf(file)); }
   [[nodiscard]] bool empty() const { return files_.empty(); }
   // From any thread.

@@ -59,6 +59,13 @@ void FlashTier::GiveUpMissing() {
   loop_.Post(lifetime_.Guard([this] { files_.GiveUpMissing(); }));
 }
 
+void FlashTier::RemoveDamaged(std::uint64_t first_so_many) {
+  loop_.Post(lifetime_.Guard([this, first_so_many] {
+    files_.RemoveDamaged(first_so_many);
+    Wake();
+  }));
+}
+
 void FlashTier::AllowUpkeep() {
   if (!upkeep_allowed_.exchange(true)) Wake();
 }

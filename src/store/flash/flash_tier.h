@@ -32,6 +32,8 @@ class FlashTier {
   // As in Store.
   void ExpectReads(std::vector<FragmentId> fragments);
   void GiveUpMissing();
+  void RemoveDamaged(std::uint64_t first_so_many);
+  [[nodiscard]] std::uint64_t damaged_files() const { return files_.damaged_files(); }
   void AllowUpkeep();
   void HurrySpills(bool hurry) { hurried_ = hurry; }
   // A reader has asked for a fragment that may be in a segment that has yet to be taken back.

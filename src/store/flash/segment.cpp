@@ -100,6 +100,15 @@ Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t own
   return records;
 }
 
+bool IsComplete(ByteView file, std::span<const SegmentRecord> records) {
+  std::uint64_t sound = 0;
+  for (const SegmentRecord& record : records) sound += StoredBytes(record.length);
+  if (records.empty() || SegmentBytesFor(sound) < file.size()) return false;
+  const ByteView stored_marks = file.subspan(kRecordHeaderBytes, kMarkBytes);
+  Bytes bits(stored_marks.begin(), stored_marks.end());
+  return !Marks(bits).Next(records.back().offset / kArenaGranuleBytes + 1);
+}
+
 bool IsMarked(ByteView file, std::uint64_t offset) {
   const ByteView stored_marks = file.subspan(kRecordHeaderBytes, kMarkBytes);
   Bytes bits(stored_marks.begin(), stored_marks.end());

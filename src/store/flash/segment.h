@@ -61,6 +61,8 @@ class SegmentBuilder {
 
 // The owner's records that verify. Safe on any bytes; fails only on a later release's format.
 [[nodiscard]] Result<std::vector<SegmentRecord>> ParseSegment(ByteView file, std::uint64_t owner);
+// Whether the file begins as a segment, and each byte and mark in it belongs to one of `records`.
+[[nodiscard]] bool IsComplete(ByteView file, std::span<const SegmentRecord> records);
 // Whether the file's first page marks a record at that offset.
 [[nodiscard]] bool IsMarked(ByteView file, std::uint64_t offset);
 // Writes the label and the marks anew, for the records that ParseSegment finds once it is told of

@@ -14,6 +14,8 @@ constexpr std::uint64_t kPageBytes = PageCache::kPageBytes;
 constexpr int kReadAttempts = 3;
 // In one file. More than this is a failed device, which may take long over each.
 constexpr int kMostBadPages = 8;
+// Most damage is no copy in the making, so each later look waits twice as long.
+constexpr Duration kFirstLookAtDamage = 10s;
 
 // What fits the buffer and can be read directly.
 std::uint64_t UsableBytes(std::uint64_t bytes) {
@@ -107,6 +109,7 @@ Result<bool> SegmentFiles::Load(const SegmentName& name) {
   transferred_ += contents.size();
   const Result<std::vector<SegmentRecord>> records = ParseSegment(contents, owner_);
   if (!records) return Fail(records.error());
+  if (whole && !IsComplete(contents, *records)) NoteDamaged(file);
   using enum FragmentIndex::Origin;
   index_.AddSegment(name.number, *records, whole ? kRecovered : kPartlyRead);
   return whole;
@@ -326,6 +329,7 @@ bool SegmentFiles::Fetch(const FragmentId& id, const Copies& copies, BlockRange 
   if (proofs >= 2) {
     ++signs_of_loss_;
     unfilled_.erase(files_.at(copies.segment).name);  // A new copy of the file may have begun.
+    NoteDamaged(files_.at(copies.segment));
     index_.DiscardFromFlash(id, copies.segment);
   } else if (!copies.unreadable) {
     ++signs_of_loss_;
@@ -413,8 +417,27 @@ Status SegmentFiles::ReadFile(const File& file, std::uint64_t offset, ByteSpan i
   if (vanished && file.number != 0) {
     absent_.Add(file);
     unfilled_.erase(file.name);
+    damaged_.erase(file.name);
   }
   return read;
+}
+
+void SegmentFiles::NoteDamaged(const File& file) {
+  if (absent_.Has(file)) return;
+  absent_.Add(file);
+  damaged_[file.name] = {file, loop_.Now(), loop_.Now() + kFirstLookAtDamage};
+}
+
+void SegmentFiles::RemoveDamaged(std::uint64_t first_so_many) {
+  std::erase_if(damaged_, [&](const auto& entry) {
+    const auto& [file, since, look_at, number] = entry.second;
+    if (!number || *number > first_so_many) return false;
+    absent_.Remove(file);
+    unfilled_.erase(file.name);
+    used_ += file.bytes;
+    garbage_.push_back({file, false});
+    return true;
+  });
 }
 
 bool SegmentFiles::IsWhole(const File& file) {
@@ -445,11 +468,16 @@ std::uint64_t SegmentFiles::SoundBytesOf(const File& file) {
 // the sound records serve at once, but the file counts as absent while any is not.
 bool SegmentFiles::Readmit(const File& file) {
   constexpr Duration kLongestPause = 1min;
+  const Instant now = loop_.Now();
+  if (const auto found = damaged_.find(file.name); found != damaged_.end()) {
+    Damaged& damaged = found->second;
+    if (now < damaged.look_at) return false;
+    damaged.look_at = now + (now - damaged.since);
+  }
   if (!IsWhole(file)) {
     unfilled_.erase(file.name);
     return false;
   }
-  const Instant now = loop_.Now();
   Unfilled& seen = unfilled_.try_emplace(file.name, Unfilled{now, now}).first->second;
   if (now < seen.look_at) return false;
   const std::uint64_t sound = SoundBytesOf(file);
@@ -460,6 +488,7 @@ bool SegmentFiles::Readmit(const File& file) {
   }
   if (filled) {
     unfilled_.erase(file.name);
+    damaged_.erase(file.name);
   } else {
     seen.look_at = now + std::min(kLongestPause, (now - seen.since) / 4);
   }
@@ -475,6 +504,8 @@ bool SegmentFiles::QueueUnread(const File& file) {
     used_ += file.bytes;
   }
   short_or_gone_.erase(file.name);
+  if (const auto damaged = damaged_.find(file.name); damaged != damaged_.end())
+    damaged->second.number.reset();
   SegmentName name = SegmentName::Parse(file.name).value();
   name.number = file.number;
   unread_.push_back(name);
@@ -506,7 +537,9 @@ void SegmentFiles::CollectDeadSegments() {
   for (const SegmentNumber dead : index_.TakeDeadSegments()) {
     index_.Uncache(dead);
     File file = std::move(files_.extract(dead).mapped());
-    if (absent_.Has(file)) {
+    const auto damaged = damaged_.find(file.name);
+    if (damaged != damaged_.end()) damaged->second.number = ++damaged_files_;
+    if (damaged != damaged_.end() || absent_.Has(file)) {
       used_ -= file.bytes;
       short_or_gone_.erase(file.name);
     } else {

@@ -35,6 +35,9 @@ class SegmentFiles {
   void RecoverSoon(Generation generation) { wanted_ = generation; }
   // As in Store::GiveUpMissingFlash.
   void GiveUpMissing();
+  // As in Store::RemoveDamagedFiles. The count may be read from any thread.
+  void RemoveDamaged(std::uint64_t first_so_many);
+  [[nodiscard]] std::uint64_t damaged_files() const { return damaged_files_; }
 
   // Nothing if flash is full.
   [[nodiscard]] std::optional<SegmentBuilder> NewSegment();
@@ -88,6 +91,12 @@ class SegmentFiles {
     Instant look_at;
     std::uint64_t taken_bytes = 0;  // Of the records that were sound when it was last taken back.
   };
+  struct Damaged {
+    File file;
+    Instant since;
+    Instant look_at;
+    std::optional<std::uint64_t> number{};
+  };
   struct Garbage {
     File file;
     bool expected = true;  // To be there still. A failed write may or may not have left a file.
@@ -120,6 +129,7 @@ class SegmentFiles {
   [[nodiscard]] Status ReadFile(const File& file, std::uint64_t offset, ByteSpan into);
   // Only opens it, to note whether it is missing.
   void LookFor(const File& file);
+  void NoteDamaged(const File& file);
   [[nodiscard]] bool IsWhole(const File& file);
   // The StoredBytes of its records that verify.
   [[nodiscard]] std::uint64_t SoundBytesOf(const File& file);
@@ -160,6 +170,8 @@ class SegmentFiles {
   std::set<std::string> short_or_gone_;
   AbsentFiles absent_{2 * capacity_};  // None is removed, in case it returns just then.
   std::map<std::string, Unfilled> unfilled_;
+  // Those of the absent that never vanished, by name. Each is numbered when nothing in it is live.
+  std::map<std::string, Damaged> damaged_;
   bool write_was_faulty_ = false;
   std::uint64_t transferred_ = 0;
 
@@ -170,6 +182,7 @@ class SegmentFiles {
   std::atomic<std::uint64_t> read_ = 0;
   std::atomic<std::uint64_t> errors_ = 0;
   std::atomic<std::uint64_t> signs_of_loss_ = 0;
+  std::atomic<std::uint64_t> damaged_files_ = 0;
   std::mutex error_mutex_;
   std::optional<Error> last_error_;
 };

@@ -12,7 +12,6 @@ def lost(status: Status) -> int:
     return sum(step["state"] == "lost" for step in status["buffers"])
 
 
-@open_bug("starting_node_deletes_half_copied_file", by_chance=True)
 def test_starting_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, NODES)
     with cluster.connect() as client:
@@ -40,5 +39,8 @@ def test_starting_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None
     cluster.stop()
     for node in range(NODES):
         cluster.start(node)
-    settled = cluster.reaches(lambda now: now["quorum"] and (now["protected"] or lost(now)))
-    expect(settled and not lost(cluster.status()), "steps are lost, though their files are back")
+    is_whole = cluster.reaches(lambda now: now["protected"] and not lost(now))
+    expect(is_whole, "steps are lost, though their files are back")
+    observer = cluster.connect().observer("s")
+    for step in range(STEPS):
+        assert (observer.open(step)["a"][:] == filled(STEP_BYTES, step)["a"]).all()

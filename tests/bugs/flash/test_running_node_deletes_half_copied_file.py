@@ -1,17 +1,12 @@
-"""Running nodes delete spill files that are being copied back, if they had not missed them.
+"""Running nodes keep spill files that are being copied back, even if they had not missed them.
 
 Each file is replaced by a copy that has its length and a third of its bytes, as `mv` from another
 file system or a restore gives. A reader comes by. Then the copy ends.
-
-Cause: only a file that a node has seen vanish is in `AbsentFiles` (src/store/flash). A replaced one
-counts as damaged, so its records are discarded and the file is then removed by its name.
-
-Rule: a node deletes a file for damage only once the ledger has freed or rebuilt all that it held.
 """
 
 import os
 
-from lab import KIB, Lab, Status, declaration, error_of, eventually, expect, filled, open_bug
+from lab import KIB, Lab, Status, declaration, error_of, eventually, expect, filled
 from lab.flash import await_spills, spill_files, start_with_devices
 
 NODES, STEPS, STEP_BYTES = 3, 260, 512 * KIB
@@ -21,7 +16,6 @@ def lost(status: Status) -> int:
     return sum(step["state"] == "lost" for step in status["buffers"])
 
 
-@open_bug("running_node_deletes_half_copied_file")
 def test_running_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None:
     cluster = start_with_devices(lab, NODES)
     client = cluster.connect()
@@ -51,7 +45,7 @@ def test_running_node_deletes_half_copied_file(lab: Lab, trigger: bool) -> None:
     cluster.stop()
     for node in range(NODES):
         cluster.start(node)
-    cluster.await_status(lambda now: now["quorum"] and (now["protected"] or lost(now)))
+    cluster.reaches(lambda now: now["protected"] and not lost(now))
     gone = unreadable()
     expect(
         not gone, f"{deleted} of {len(saved)} files were deleted, and {len(gone)} steps are lost"

@@ -52,6 +52,7 @@ class ListedStore final : public store::Store {
   void HurrySpills(bool /*hurry*/) override {}
   void AllowFlashUpkeep() override {}
   void GiveUpMissingFlash() override {}
+  void RemoveDamagedFiles(std::uint64_t /*first_so_many*/) override {}
   void SetUnseenThrough(std::optional<Generation> /*newest*/) override {}
   std::uint64_t LendToLedger(std::uint64_t /*arena_bytes*/,
                              std::uint64_t /*index_bytes*/) override {

@@ -378,6 +378,10 @@ TEST_F(FlashTest, ARestartWithoutTheArenaKeepsWhatVerifiesAndRemovesLeftovers) {
   EXPECT_TRUE(store_->Scanning(Generation{1}));
   world_.RunFor(1s);
   EXPECT_FALSE(store_->Scanning(Generation{1}));
+  EXPECT_TRUE(disk().files().contains("segment-7-1")) << "it may be a copy in the making";
+  EXPECT_TRUE(disk().files().contains("segment-8-1"));
+  store_->RemoveDamagedFiles(store_->TakeNews().damaged_files);
+  world_.RunFor(1s);
   EXPECT_THAT(disk().files(), ElementsAre(testing::Key("notes"), testing::Key("segment-1-1")));
   EXPECT_EQ(Count(1, &HeldFragment::on_flash), 6);
   Fill(2, 8);
