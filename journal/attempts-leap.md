@@ -1,8 +1,5 @@
 # Attempts leap
 
-**Not in use yet.** The ledger can leap, but no caller sets `may_leap`. A reader that hears of a rewind adds one to its attempt, so with the
-leap it was told of that rewind once for each number that was passed over. Readers must first learn the attempt that a rewind began.
-
 ## The problem
 
 A library's writer carries an era, so a salvage fences it. A script carries only the number that `sluice rewind` printed. When the ledger
@@ -34,7 +31,15 @@ gets `rewound`. The client used to add one to the attempt that it had ended. It 
 The leap is 10,000 and a share of as many again that depends on the era. With a fixed leap, a stream that is lost twice would get the same
 number twice. There is room for about a thousand leaps, after which rewinds add one.
 
+## Readers
+
+A reader adds one to its epoch for each rewind that it hears of. With the first form of the leap it was therefore told of that rewind once for each number
+that was passed over, so the leap lay unused for a while. Now a gateway answers an open from such a number with no step, which is no news, and the reader
+asks which attempt began. Its confirmation counts for that attempt too. Putting the attempt into the error was rejected, since every error would carry the field.
+
 ## What is left
+
+A reader that has not heard of a leap, nor of the 256 rewinds after it, is told once for each number.
 
 An old script can still meet its number again if a connector makes the first rewind of that stream, or if the stream was lost whole and is
 written from its first step before it is rewound.

@@ -1,7 +1,5 @@
 # cut_off_script_writes_to_new_attempt
 
-**Open.**
-
 **Found by** a model, testing recovery.
 
 **How it showed.** A script from the side of voters that had been given up put its step into the survivors' new attempt, and readers got it
@@ -9,7 +7,7 @@ with no warning.
 
 **Cause.** A salvage makes eras, indices and generations leap, but kept the count of attempts. A script has only that number.
 
-**What would fix it.** The first rewind after a salvage that the disks do not vouch for leaps by 10,000 to 20,000. See [attempts
+**Fix.** The first rewind after a salvage that the disks do not vouch for leaps by 10,000 to 20,000. See [attempts
 leap](../attempts-leap.md).
 
 **Test.** tests/bugs/nodes/test_cut_off_script_writes_to_new_attempt.py.

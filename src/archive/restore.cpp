@@ -197,7 +197,8 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
   const wire::Rewind rewind{.first = *first,
                             .kind = core::RewindKind::kRestore,
                             .looked_at = now->image.index,
-                            .unrestored = std::move(gone)};
+                            .unrestored = std::move(gone),
+.may_leap = true};
   return context.calls.Rewind(name, rewind, context.options.patience).map([&] { return *first; });
 }
 

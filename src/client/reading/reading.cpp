@@ -488,6 +488,19 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
         if (!told) co_return Fail(told.error());
       }
       if (again) continue;
+      if (answer.error().code == Code::kRewound && !answer.error().step) {
+        // It has heard of this rewind, which passed over some numbers.
+        const wire::StreamCommand resume{reader->stream, epoch, wire::Resume{reader->consumer}};
+        auto submitted = liaison_.Submit(tries, resume);
+        const Result<wire::Outcome> begun = co_await submitted;
+        if (!begun) co_return Fail(begun.error());
+        if (begun->epoch != epoch) {
+          // A salvage meanwhile is news, which the next try gets.
+          if (core::EraOf(begun->epoch) == core::EraOf(epoch)) GoOnIn(*reader, epoch, begun->epoch);
+          auto seeking = Seek(tries, reader, step);
+          co_return co_await seeking;
+        }
+      }
       if (answer.error().code == Code::kDataLost) {
         const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
         if (!resumed) co_return Fail(resumed.error());

@@ -33,6 +33,13 @@ Attempt AttemptEndedBy(const Epochs& epochs, const PastRewind& rewind) {
   return AttemptBegunBy(epochs, rewind) - 1 - rewind.leapt;
 }
 
+Epoch PastLeap(const Epochs& epochs, Epoch heard) {
+  if (EraOf(heard) != epochs.era) return heard;
+  const std::span<const PastRewind> since = RewindsSince(epochs, AttemptOf(heard));
+  if (since.empty() || AttemptOf(heard) <= AttemptEndedBy(epochs, since.front())) return heard;
+  return epochs.era + AttemptBegunBy(epochs, since.front());
+}
+
 Attempt NextAttempt(const Epochs& epochs, const Rewind& rewind) {
   const bool has_room = epochs.attempt < kAttemptsPerEra - 4 * kLeastLeap;
   if (!epochs.may_lack_later || !rewind.may_leap || !has_room) return epochs.attempt + 1;

@@ -2,8 +2,7 @@
 //
 // Each begins the next. But a script knows its attempt only by number, and the entries that a
 // ledger lacks may have given out any of the next ones. So the first rewind after such a loss leaps
-// past those, if its caller allows it. None does yet, since readers still count attempts one by
-// one. See journal/attempts-leap.md.
+// past those, if its caller allows it. See journal/attempts-leap.md.
 #pragma once
 
 #include <span>
@@ -17,6 +16,10 @@ namespace sluice::core {
 // These two take one of `epochs.rewinds`.
 [[nodiscard]] Attempt AttemptBegunBy(const Epochs& epochs, const PastRewind& rewind);
 [[nodiscard]] Attempt AttemptEndedBy(const Epochs& epochs, const PastRewind& rewind);
+
+// A reader adds one to its epoch for each rewind that it hears of. Where that gives a number which
+// the rewind passed over, it stands for the one that the rewind began.
+[[nodiscard]] Epoch PastLeap(const Epochs& epochs, Epoch heard);
 
 // The one that the rewind is about to begin.
 [[nodiscard]] Attempt NextAttempt(const Epochs& epochs, const Rewind& rewind);

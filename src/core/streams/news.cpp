@@ -320,6 +320,7 @@ void NoteConfirmed(Stream& stream, Epoch epoch, Confirm confirm) {
     stream.news.postponed.erase(postponed);
   }
   if (EraOf(epoch) != stream.epochs.era || epoch > stream.epoch()) return;
+  epoch = PastLeap(stream.epochs, epoch);
   NameIfOwedNews(stream, confirm.consumer);
   if (Group* const noted = FindNoted(stream.news, confirm.consumer.group)) {
     Group& group = *noted;
@@ -364,9 +365,11 @@ Epoch EpochToResume(const Stream& stream, Epoch epoch, const Resume& resume) {
       heard = std::min(heard, HeardByWorker(*group, resume.worker).value_or(heard));
     return stream.epochs.era + heard;
   }
-  if (EraOf(epoch) == stream.epochs.era) return epoch;
-  // Rewinds that only the reader knows of went with the salvage.
-  return stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+  if (EraOf(epoch) != stream.epochs.era) {
+    // Rewinds that only the reader knows of went with the salvage.
+    epoch = stream.epochs.era + std::min(AttemptOf(epoch), stream.epochs.attempt_at_era);
+  }
+  return PastLeap(stream.epochs, epoch);
 }
 
 std::optional<Step> UnlessOutdated(const Stream& stream, std::optional<Step> lost_from,

@@ -20,6 +20,7 @@
 #include "core/steps/suspects.h"
 #include "core/steps/verdicts.h"
 #include "core/steps/workers.h"
+#include "core/streams/attempts.h"
 #include "core/streams/early_pins.h"
 #include "core/streams/give_ups.h"
 #include "core/streams/news.h"
@@ -212,7 +213,10 @@ Result<const core::StagedStep*> Lookups::StagedStepFor(const wire::Open& open,
   const core::Consumer& consumer = open.pin.consumer;
   return SearchToOpen(state_, open.stream, [&](const core::Stream& stream) {
     Status told = core::CheckHeard(open.stream, stream, open.epoch, consumer);
-    if (!told && core::LostNothingSince(state_, stream, open.epoch)) told.error().step.reset();
+    if (!told && (core::LostNothingSince(state_, stream, open.epoch) ||
+                  core::PastLeap(stream.epochs, open.epoch) != open.epoch)) {
+      told.error().step.reset();
+    }
     if (core::PredatesImport(stream, open.epoch, consumer, open.worker)) {
       told = Fail(Code::kDataLost, "the stream was imported");
     }

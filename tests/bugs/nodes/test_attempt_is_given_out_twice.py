@@ -1,16 +1,8 @@
-"""After `recover --gone`, a rewind prints an attempt that an earlier rewind has printed.
+"""After `recover --gone`, a rewind prints an attempt that no earlier rewind has printed."""
 
-Cause: src/core/streams/doubt.cpp, SalvageRecord, keeps the survivors' count of attempts. A
-library's writer also has the era, but a script has only the number.
-
-Rule: any number that the lost voters may have given out leaps at the new founding, as the ledger's
-indices do: here the attempt of every stream in doubt.
-"""
-
-from lab import Lab, expect, open_bug
+from lab import Lab, expect
 
 
-@open_bug("attempt_is_given_out_twice")
 def test_attempt_is_given_out_twice(lab: Lab, trigger: bool) -> None:
     """Without the trigger the two survivors go down only after the first rewind."""
     cluster = lab.nodes(5)

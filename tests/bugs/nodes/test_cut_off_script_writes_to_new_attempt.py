@@ -1,30 +1,15 @@
-"""A script from the side of voters that were given up puts its steps into the survivors' new
-attempt.
+"""A script from the side of voters that were given up cannot write to the survivors' attempt.
 
-Three voters are cut off, and serve their side. There a script is restarted after `sluice rewind`,
-which gives it attempt 1. The operator goes on without those voters, and rewinds as the manual says,
-which gives the new script attempt 1 too. The network heals, the old voters exit, and the old script
-runs on.
-
-Right: the old script's next `declare` or `put` is refused, as it is if its side has not rewound,
-which is the control. Got: both exit with 0. Its bytes become step 2 of the new attempt, which
-readers get with no warning, and the new script's own step 2 gets `conflict`.
-
-Cause: a script carries only the attempt, and no era. `SalvageRecord` (src/core/streams/doubt.cpp)
-leaps the era, the indices and the generations past any that the lost voters can have dealt, but
-keeps `epochs.attempt`, so the next rewind deals a number that they have dealt already.
-
-The rule: after a salvage that nothing vouches for, every number that fences someone leaps, attempts
-too.
+Three voters are cut off, and a script is restarted there after `sluice rewind`. The operator goes
+on without them, and rewinds too. The network heals, and the old script runs on.
 """
 
-from lab import SLUICE, Lab, Network, Outcome, expect, open_bug, run, wait_until
+from lab import SLUICE, Lab, Network, Outcome, expect, run, wait_until
 
 OLD_VOTERS, SURVIVORS, NEW_NODE = [0, 1, 2], [3, 4], 5
 OLD_HOST, NEW_HOST = 20, 10
 
 
-@open_bug("cut_off_script_writes_to_new_attempt")
 def test_cut_off_script_writes_to_new_attempt(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(5, network=network)

@@ -87,8 +87,8 @@ def test_a_stream_that_may_only_be_new_is_reported_once_as_a_doubt(lab: Lab) -> 
 
 def test_a_rewind_shows_that_a_stream_is_not_new(lab: Lab) -> None:
     cluster = lose_disks(lab, 1, 2)
-    cluster.sluice("rewind", "s", 5).must()
-    cluster.put(5, b"x", "--attempt", 1)
+    attempt = int(cluster.sluice("rewind", "s", 5).must().out)
+    cluster.put(5, b"x", "--attempt", attempt)
     expect(lost_from(cluster, "s") == 0, cluster.status())
 
 

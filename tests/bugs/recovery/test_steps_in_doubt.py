@@ -12,7 +12,7 @@ import sluice
 from lab import Cluster, Lab, expect
 from lab.adios import adios
 from lab.commands import BUILD
-from sluice.errors import DataLostError
+from sluice.errors import DataLostError, RewoundError
 
 LAYOUT = sluice.Declaration([sluice.Array("a", "float64", 2, dims="x")], consumers={"g": 1})
 
@@ -122,8 +122,8 @@ def test_work_needs_forget(lab: Lab, imports: bool) -> None:
     cluster = in_doubt(lab, put_two)
     if imports:
         cluster = moved(lab, cluster)
-    cluster.sluice("rewind", "s", 2).must()
-    cluster.sluice("close", "s", "--attempt", 1).must()
+    attempt = int(cluster.sluice("rewind", "s", 2).must().out)
+    cluster.sluice("close", "s", "--attempt", attempt).must()
     script = f"{cluster.program} get s $SLUICE_STEP --observe --array a -o got$SLUICE_STEP"
 
     def work() -> int:
@@ -175,3 +175,26 @@ def test_waiting_readers_hear_only_of_the_loss(lab: Lab) -> None:
         assert "in doubt" in new.sluice("import", "--from", "saved").text
         for news in heard:
             expect("in doubt" in news, news)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_reader_hears_once_of_a_rewind_that_leaps(lab: Lab, restarts: bool) -> None:
+    cluster = in_doubt(lab, put_two)
+    client = cluster.connect()
+    reader = client.reader("s", "g")
+    with pytest.raises(DataLostError):
+        reader.next()
+    for _ in range(2):
+        reader.next().release()
+    assert int(cluster.sluice("rewind", "s", 1).must().out) >= 10_000
+    with client.writer("s") as model:
+        for step in 1, 2:
+            model.put(step, {"a": np.full(2, step + 10.0)}, LAYOUT)
+    with pytest.raises(RewoundError):
+        reader.next()
+    for step in 1, 2:
+        with reader.next() as got:
+            expect(got["a"][0] == step + 10, f"step {step} is of the old attempt")
+            got.release()
+        if restarts:
+            reader = cluster.connect().reader("s", "g")
