@@ -12,9 +12,11 @@ file, is never told, and neither are the readers there.
 **Cause.** In `Peers::Vet` (src/node/replication/peers.cpp) a voter whose id the survivors do not know takes them for foreigners, and its
 `MeetFounding` then makes the named voters do so too. The survivors count the other side as kin, since they have given it up, and so report nothing.
 
-**Fix.** **Open.** The rule that its finder proposes: either a fence ends the whole founding that was given up, or both sides' status names the other
-for as long as it serves, and the manual says so. Nothing was tried.
+**Fix.** A node's introduction now lists the foundings that its own will not obey. So the survivors count such nodes as foreign, and both sides'
+status and logs name the other. The other way, a fence that ends the whole founding, was not taken: it would bring back
+[stale_copy_gives_up_serving_quorum](stale_copy_gives_up_serving_quorum.md), in which a stale copy stopped a cluster that served on nodes that its
+operator had not heard of. Both sides serve until the operator stops one.
 
-**Test.** `test_given_up_voters_serve_on_with_a_new_node`, which is expected to fail.
+**Test.** `test_given_up_voters_serve_on_with_a_new_node`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 // ControlMessage, and a head sent back is one Reply.
 #pragma once
 
+#include <set>
 #include <variant>
 
 #include "wire/client_messages.h"
@@ -20,6 +21,7 @@ struct Origin {
   GivenUpFoundings given_up{};
   std::uint32_t ids_known =
       0;  // If it has given up any: it has never heard of nodes from this id on.
+  std::set<FoundingId> foreign{};  // It serves on, whatever these say of it.
   bool operator==(const Origin&) const = default;
 };
 // First on a connection between nodes, and again when its sender's origin has changed.

@@ -265,7 +265,7 @@ void Enrolment::MeetForeigners() {
   if (warnings_.Due(self_.loop.Now(), kWarningPeriod)) spdlog::error("{}", DescribeForeigners());
   for (const auto& [node, foreigner] : peers_.foreigners()) {
     const FoundingId founding = foreigner.origin.founding;
-    if (foreigner.origin.used && !proposing_ && feed_.Current() &&
+    if (foreigner.origin.used && !proposing_ && feed_.Current() && !state_.IsOrSucceeds(founding) &&
         !state_.other_foundings.contains(founding)) {
       Propose(core::MeetFounding{founding});
     }

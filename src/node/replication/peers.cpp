@@ -258,15 +258,15 @@ void Peers::Overhear(NodeId node, const Address& address) {
 
 wire::Origin Peers::origin() const {
   return {founding(), state_.metadata_bytes > 0, state_.given_up,
-          static_cast<std::uint32_t>(state_.given_up.empty() ? 0 : state_.nodes.size())};
+          static_cast<std::uint32_t>(state_.given_up.empty() ? 0 : state_.nodes.size()), state_.other_foundings};
 }
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {
   LinkTo(node).heard = has_met_any_ = true;
   const FoundingId own = founding();
-  if (theirs.founding == own || state_.IsOrSucceeds(theirs.founding) || theirs.founding == 0 ||
-      own == 0)
-    return true;
+  if (theirs.founding == own || theirs.founding == 0 || own == 0) return true;
+  // One that was given up will stop, unless it says otherwise.
+  if (state_.IsOrSucceeds(theirs.founding) && !theirs.foreign.contains(own)) return true;
   // Nobody has consented to the loss of a cluster that serves on nodes unknown to them.
   const bool overlooked =
       state_.other_foundings.contains(theirs.founding) ||

@@ -1,28 +1,15 @@
-"""Voters that were named as gone never stop, if nodes were added on their side of the cut.
+"""Voters that were named as gone stop, or else the survivors' status names them.
 
-Two nodes of five are cut off. The larger side calls them dead, and gets new nodes in their place.
-On the smaller side the operator names the three old voters as gone. Then the network heals, and the
-new nodes are the first to reach a survivor. If all links return at once, that is a race.
-
-Right: the three exit, and a writer on their side gets `data_lost`. So it is without the new nodes,
-which is the control. Got: they reach the survivors, and go on acknowledging puts for good, so the
-stream has two histories. The survivors' status has no `foreign_nodes`, and their logs say nothing.
-So the operator, who has the survivors' cluster file, is never told, and neither are the readers
-there.
-
-Cause: in `Peers::Vet` (src/node/replication/peers.cpp) a voter whose id the survivors do not know
-takes them for foreigners, and its `MeetFounding` then makes the named voters do so too. The
-survivors count the other side as kin, since they have given it up, and so report nothing.
-
-The rule: either a fence ends the whole founding that was given up, or both sides' status names the
-other for as long as it serves, and the manual says so.
+Two nodes of five are cut off. The larger side gets new nodes in their place. On the smaller side
+the operator names the three old voters as gone. Then the network heals, and the new nodes are the
+first to reach a survivor.
 """
 
 import json
 import re
 import shutil
 
-from lab import SLUICE, Lab, Network, eventually, expect, open_bug, run, shell, wait_until
+from lab import SLUICE, Lab, Network, eventually, expect, run, shell, wait_until
 
 OLD_VOTERS, SURVIVORS, ADDED = [0, 1, 2], [3, 4], [7, 8, 9]
 NEAR_HOST = 10
@@ -32,7 +19,6 @@ def voters(status: str) -> set[int]:
     return {node["id"] for node in json.loads(status or "{}").get("nodes", []) if node["voter"]}
 
 
-@open_bug("given_up_voters_serve_on_with_a_new_node")
 def test_given_up_voters_serve_on_with_a_new_node(lab: Lab, trigger: bool) -> None:
     network = Network()
     cluster = lab.nodes(5, network=network)
