@@ -11,8 +11,9 @@ stripe on one host.
 **Cause.** `Misplaced` (src/core/cluster/domains.h) holds for a crowded fragment if the live racks are enough in number (`RacksCanHold`), whatever
 room they have. So `RepairPlanner` is never idle, and `Keeper::Sound` and `Surveyor::Protected` take that for a host's exposure.
 
-**Fix.** **Open.** The rule that its finder proposes: moves that only a rack's cover needs count against `rack_protected` alone. Nothing was tried.
+**Fix.** A sweep notes whether all that it wants to move only crowds a rack. A node with no other work is sound, and the survey of placements already
+holds such stripes against `rack_protected`.
 
-**Test.** `test_crowded_rack_hides_cover_of_hosts`, which is expected to fail.
+**Test.** `test_crowded_rack_hides_cover_of_hosts`.
 
 **Cost.** None.

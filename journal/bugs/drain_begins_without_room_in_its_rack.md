@@ -12,9 +12,10 @@ are none.
 **Cause.** `CheckMemoryWithout` (src/core/membership/membership.cpp) asks `LackingToBringOver` (src/core/cluster/room.cpp), which adds up the memory
 of all nodes that stay. `CheckCanEmpty` knows of moves that are forced into one rack, but counts them only for flash.
 
-**Fix.** **Open.** The rule that its finder proposes: the check before a drain counts, for memory as for flash, only the room that a fragment may move
-to. Nothing was tried.
+**Fix.** `CheckCanEmpty` adds up the memory of the node's shares whose stripes span every rack, or every host, and holds it against the room of the
+other nodes there.
 
-**Test.** `test_drain_begins_without_room_in_its_rack`, which is expected to fail.
+**Test.** `test_drain_begins_without_room_in_its_rack`.
 
-**Cost.** None.
+**Cost.** It goes by a step's widest stripe, so a step that also has narrow ones counts for too much. The drain then waits for releases before it
+begins, and not after.

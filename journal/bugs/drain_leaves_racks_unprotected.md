@@ -7,8 +7,8 @@ called protected again. Release 0.6.0 [called it protected falsely](unequal_rack
 
 **Cause.** The check before a drain does not ask whether the racks that stay can give the cover that the cluster was founded for.
 
-**Fix.** **Open.** Nothing was tried. The status says what to add.
+**Fix.** `RacksCostCover` judges both the status and the drain. A drain is refused if it would newly cost that cover, and says where to add a host.
 
-**Test.** `test_drain_leaves_racks_unprotected`, which is expected to fail.
+**Test.** `test_drain_leaves_racks_unprotected`.
 
 **Cost.** None.

@@ -11,8 +11,9 @@ says that they "may be unreadable", and `remove` refuses and advises to abort th
 set for a fragment on a dead node too, and not only for two in one domain. For the same reason `MayBeMisplaced` tells, during a drain, of "two parts
 of a stripe on one host" where each host has one node.
 
-**Fix.** **Open.** The rule that its finder proposes: a summary keeps apart "is on a node that is leaving" and "shares a domain". Nothing was tried.
+**Fix.** A summary also notes the worst company of any fragment, with dead and draining nodes in their places. The status goes by that. A summary of
+release 0.6.0 lacks it, and is judged as before.
 
-**Test.** `test_readable_backlog_is_called_stranded`, which is expected to fail.
+**Test.** `test_readable_backlog_is_called_stranded`.
 
-**Cost.** None.
+**Cost.** Two bytes for each catalog that has left the ledger.

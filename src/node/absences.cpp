@@ -20,14 +20,19 @@ bool MayCrowdARack(const core::State& state, const core::PlacementSummary& summa
          (summary.narrowest_crowded != 0 || summary.racks_changed_at != state.racks_changed_at);
 }
 
+Company WorstCompanyIn(const core::PlacementSummary& summary) {
+  return summary.company.value_or(summary.any_misplaced ? Company::kSharesDomain : Company::kApart);
+}
+
 // Without its catalog, any of its holders may share a stripe, unless they stood apart.
 bool MayLackMoreThanParity(const core::State& state, const core::PlacementSummary& summary,
                            const std::vector<bool>& present) {
-  const bool by_racks = !summary.any_misplaced && !MayCrowdARack(state, summary);
+  const Company worst = WorstCompanyIn(summary);
+  const bool by_racks = worst == Company::kApart && !MayCrowdARack(state, summary);
   Spread lacking(state.policy.parity);
   for (const auto& [node, part] : summary.parts) {
     if (present[node]) continue;
-    lacking.Add({summary.any_misplaced ? node : part.domain,
+    lacking.Add({worst == Company::kSharesDomain ? node : part.domain,
                  by_racks ? core::SiteOf(state, state.nodes[node]).rack : kNoNode});
   }
   return lacking.size() > state.policy.parity;
@@ -52,7 +57,7 @@ bool HoldersShareADomain(const core::State& state, const core::StagedStep& stage
 }
 
 bool MayBeMisplaced(const core::State& state, const core::PlacementSummary& summary) {
-  return summary.any_misplaced || std::ranges::any_of(summary.parts, [&](const auto& part) {
+  return WorstCompanyIn(summary) == Company::kSharesDomain || std::ranges::any_of(summary.parts, [&](const auto& part) {
            return state.nodes[part.first].domain != part.second.domain;
          });
 }

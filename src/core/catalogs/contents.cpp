@@ -93,8 +93,11 @@ Bytes EncodeCatalog(const StagedStep& staged) {
 bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSummary& summary) {
   constexpr std::uint64_t kFragmentsAnEntry = 1U << 18U;
   if (summary.map_version != state.map_version)
-    summary = {
-        .parts = {}, .map_version = state.map_version, .racks_changed_at = state.racks_changed_at};
+    summary = {.parts = {},
+               .map_version = state.map_version,
+               .racks_changed_at = state.racks_changed_at,
+               .company = Company::kApart};
+  const auto site_of = [&](NodeId node) { return SiteOf(state, state.nodes[node]); };
   std::vector<PlacementSummary::Part> parts(state.nodes.size());
   for (const auto& [node, part] : summary.parts) parts[node] = part;
   for (std::uint64_t seen = 0;
@@ -112,6 +115,10 @@ bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSum
       for (std::size_t column = 0; column < stripe.size(); ++column, ++fragment) {
         if (stripe[column] == kNoNode) continue;
         summary.any_misplaced |= !in_place && Misplaced(state, stripe, column);
+        if (!in_place && summary.company) {
+          summary.company = std::max(*summary.company,
+              CompanyAt(site_of(stripe[column]), {stripe.data(), column}, state.policy.parity, site_of));
+        }
         PlacementSummary::Part& part = parts[stripe[column]];
         part.fragments += FragmentMark(placement.put, fragment);
         part.widest = std::max(part.widest, width);

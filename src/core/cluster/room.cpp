@@ -265,15 +265,18 @@ std::int64_t BytesToBringOver(const State& state) {
   return static_cast<std::int64_t>(bytes);
 }
 
+std::uint64_t RoomToTakeOver(const Overview& state, const Node& node) {
+  const std::uint64_t evicted = node.stored_bytes - node.resident_bytes;
+  return Excess(node.info.memory_bytes - SlackOf(state, node), node.memory_used()) +
+         Excess(UsableFlash(node), evicted);
+}
+
 std::int64_t LackingToBringOver(const State& state) {
   std::uint64_t to_move = 0;
   std::uint64_t room = 0;
   for (const Node& node : state.nodes) {
     if (node.draining) to_move += node.resident_bytes;
-    if (!Staying(node)) continue;
-    const std::uint64_t evicted = node.stored_bytes - node.resident_bytes;
-    room += Excess(node.info.memory_bytes - SlackOf(state, node), node.memory_used()) +
-            Excess(UsableFlash(node), evicted);
+    if (Staying(node)) room += RoomToTakeOver(state, node);
   }
   return static_cast<std::int64_t>(Excess(to_move, room));
 }

@@ -133,11 +133,16 @@ Status TryDomainsWithout(State& state, NodeId leaving, const std::function<Statu
   return checked;
 }
 
+bool RacksCostCover(const Overview& state, const std::function<bool(const Node&)>& counts) {
+  return state.domains_are_hosts && LossesCoveredBy(state.policy, Breadth(state, counts)) <
+                                        LossesCoveredBy(state.policy, CountHosts(state, counts));
+}
+
 std::string WhyHostsAreExposed(const Overview& state) {
   if (state.domains_are_hosts) {
     const std::size_t hosts = CountHosts(state, [](const Node& node) { return !node.removed; });
     if (hosts < kMinHostDomains) return "its nodes are on two hosts only; start one on a third";
-    if (LossesCovered(state) >= LossesCoveredBy(state.policy, hosts)) return "";
+    if (!RacksCostCover(state, [](const Node& node) { return !node.removed; })) return "";
     return "the parity is for two hosts at once, but these racks can spread the ledger's votes "
            "only for one; add a host to a rack that has a single one, or in a new rack";
   }

@@ -25,6 +25,10 @@ void ReviewDomains(State& state);
 [[nodiscard]] Status TryDomainsWithout(State& state, NodeId leaving,
                                        const std::function<Status()>& check);
 
+// Whether the racks of the nodes that count let fewer hosts be lost than those hosts alone would.
+[[nodiscard]] bool RacksCostCover(const Overview& state,
+                                  const std::function<bool(const Node&)>& counts);
+
 // For an operator: why the loss of a host is not covered, though it should be. Usually empty.
 [[nodiscard]] std::string WhyHostsAreExposed(const Overview& state);
 

@@ -9,6 +9,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "base/spread.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "protocol/catalog_commands.h"
@@ -57,6 +58,9 @@ struct PlacementSummary {
   std::uint64_t map_version = 0;
   std::uint8_t narrowest_crowded = 0;  // Of the stripes that crowded a rack. 0 if none did.
   LogIndex racks_changed_at = 0;       // The state's, at the time.
+  // The worst that a fragment had, with dead and draining nodes in their places. Release 0.6.0
+  // did not note it.
+  std::optional<Company> company{};
 
   [[nodiscard]] Part PartOf(NodeId node) const {
     const auto found = parts.find(node);

@@ -17,7 +17,7 @@ namespace {
 // By the check before a drain. It takes some tens of milliseconds.
 constexpr std::uint64_t kMostStripesCounted = 200'000;
 
-struct FlashNeed {
+struct Need {
   std::uint64_t bytes = 0;
   std::uint64_t room = 0;
 };
@@ -76,9 +76,9 @@ std::size_t WidestStripeOn(const State& state, const StagedStep& staged, NodeId 
 // `nowhere` those that none has. It looks at no more than `stripes_left`, and at no catalog that is
 // away, so a long backlog's sums are too low.
 void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
-                      std::map<NodeId, FlashNeed>& domains, FlashNeed& nowhere,
+                      std::map<NodeId, Need>& domains, Need& nowhere,
                       std::uint64_t& stripes_left) {
-  const auto has_room = [](const FlashNeed& need) { return need.room > 0; };
+  const auto has_room = [](const Need& need) { return need.room > 0; };
   const auto with_room = std::ranges::count_if(std::views::values(domains), has_room);
   for (const PlacementView placement : staged.contents.placements) {
     const Striping& striping = placement.striping;
@@ -88,7 +88,7 @@ void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
       const Stripe stripe = placement.StripeAt(index);
       const std::size_t column = std::ranges::find(stripe, node) - stripe.begin();
       if (column == stripe.size()) continue;
-      std::vector<FlashNeed*> open;
+      std::vector<Need*> open;
       for (auto& [domain, need] : domains) {
         const auto in_it = [&, &wanted = domain](NodeId other) {
           return other != node && other != kNoNode && state.nodes[other].domain == wanted;
@@ -264,11 +264,12 @@ void Apply(State& state, StagedStep& staged, const Adopt& adopt) {
 Status CheckCanEmpty(const State& state, NodeId node) {
   const Site own = SiteOf(state, state.nodes[node]);
   bool has_home = false;
-  std::map<NodeId, FlashNeed> domains;
+  std::map<NodeId, Need> domains;
   std::uint64_t stripes_left = kMostStripesCounted;
-  FlashNeed anywhere;
-  FlashNeed nowhere;
-  FlashNeed at_home;  // A stripe that spans every domain leaves the fragment no other.
+  Need anywhere;
+  Need nowhere;
+  Need at_home;  // A stripe that spans every domain leaves the fragment no other.
+  Need memory_at_home;
   for (const Node& other : state.nodes) {
     // One that is dead may return, and the drain can wait for that.
     if (other.info.id == node || other.removed || other.draining) continue;
@@ -280,6 +281,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
     if (site.domain != own.domain && (site.rack == kNoNode || site.rack != own.rack)) continue;
     has_home = true;
     at_home.room += room;
+    memory_at_home.room += RoomToTakeOver(state, other);
   }
   const std::size_t breadth = Breadth(state, [&](const Node& other) {
     return other.info.id != node && !other.removed && !other.draining;
@@ -302,6 +304,7 @@ Status CheckCanEmpty(const State& state, NodeId node) {
                   "a node first, or release such steps",
                   node, breadth, staged.Name(), width);
     }
+    if (width == breadth && has_home) memory_at_home.bytes += staged.ShareOf(node).resident();
     for (const auto& [holder, share] : staged.storage.shares) {
       const bool leaves = holder == node || state.nodes[holder].draining;
       const bool has_flash = state.nodes[holder].info.flash_bytes > 0;
@@ -312,14 +315,21 @@ Status CheckCanEmpty(const State& state, NodeId node) {
       CountForcedMoves(state, staged, node, domains, nowhere, stripes_left);
     }
   }
-  std::vector<FlashNeed> needs{anywhere, at_home, nowhere};
+  std::vector<Need> needs{anywhere, at_home, nowhere};
   std::ranges::copy(std::views::values(domains), std::back_inserter(needs));
-  for (const FlashNeed& need : needs) {
+  for (const Need& need : needs) {
     if (need.bytes <= need.room) continue;
     return Fail(Code::kBackpressure,
                 "draining node {} means moving {} that is on flash, and the nodes that could take "
                 "it have flash for {}; add a node with flash first, or release steps",
                 node, FormatSize(need.bytes), FormatSize(need.room));
+  }
+  if (memory_at_home.bytes > memory_at_home.room) {
+    const std::string_view home = own.rack == kNoNode ? "on its host" : "in its rack";
+    return Fail(Code::kBackpressure,
+                "draining node {0} means moving {1} that only the other nodes {2} may take, and "
+                "they have room for {3}; add a node {2} first, or release steps",
+                node, FormatSize(memory_at_home.bytes), home, FormatSize(memory_at_home.room));
   }
   return {};
 }

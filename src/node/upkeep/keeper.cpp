@@ -124,6 +124,15 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
   catalogs_.Ask();
   room_.Report({spills_.UncountedBytes() + news.directory_bytes,
                 lacks || (room_.Full() && planner_.SeeksOwn()), news.splintered_bytes});
+  RemoveDamagedFiles(news.damaged_files);
+}
+
+// Only once all that they held has been freed or rebuilt.
+void Keeper::RemoveDamagedFiles(std::uint64_t first_so_many) {
+  const auto is_lost = [this](Generation generation) { return steps_.Find(generation)->storage.lost; };
+  if (first_so_many == damaged_files_removed_ || !Sound() || std::ranges::any_of(steps_.Generations(), is_lost))
+    return;
+  store_.RemoveDamagedFiles(damaged_files_removed_ = first_so_many);
 }
 
 // Only the ledger orders spills, so it has heard of all that are its own.
@@ -174,7 +183,7 @@ bool Keeper::Whole() const {
 }
 
 bool Keeper::Sound() const {
-  return Whole() && !flash_suspect_ && !auditor_.AnyUnsound() && planner_.Idle();
+  return Whole() && !flash_suspect_ && !auditor_.AnyUnsound() && planner_.IdleButForRacks();
 }
 
 bool Keeper::DoubtsFlash() const { return flash_suspect_ || auditor_.AnyMisrecorded(); }

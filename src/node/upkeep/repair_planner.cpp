@@ -44,6 +44,18 @@ void RepairPlanner::StartOver(const core::StagedStep& staged) {
   plan.last = {};
 }
 
+void RepairPlanner::ExpectMoves(const core::StagedStep& staged) {
+  Plan& plan = PlanFor(staged);
+  plan.may_move = true;
+  plan.last.only_for_racks = false;
+}
+
+bool RepairPlanner::IdleButForRacks() const {
+  return std::ranges::all_of(std::views::values(plans_), [](const Plan& plan) {
+    return plan.own == Own::kNotSought && plan.last.only_for_racks;
+  });
+}
+
 void RepairPlanner::Review(const core::StagedStep& staged, const Findings& findings) {
   flash_hung_ = findings.flash_hung;
   // One that has died never says that it has finished.
@@ -184,6 +196,9 @@ bool RepairPlanner::Visit(const core::StagedStep& staged, const core::PlacementV
     const auto index = static_cast<std::uint32_t>(stripe * nodes.size() + column);
     const bool moves = sweep.for_moves && core::MustMove(state_, staged, nodes, column);
     sweep.any_misplaced |= moves;
+    sweep.any_pressing |= moves && (core::Sheds(staged, nodes[column]) ||
+                                    !TakesPuts(state_.nodes[nodes[column]].state()) ||
+                                    core::CompanyOf(state_, nodes, column) != Company::kCrowdsRack);
     if (nodes[column] == self_.id()) {
       if (sweep.for_own && !VisitOwn(staged, placement, index, sweep)) return false;
     } else if (moves) {
@@ -227,7 +242,8 @@ void RepairPlanner::End(const core::StagedStep& staged, Plan& plan) {
   const bool in_vain =
       staged.storage.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
   plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes, sweep.homeless_bytes,
-               in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0};
+               in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0,
+sweep.for_moves && !sweep.any_pressing};
   if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
   if (plan.own == Own::kNotSought) {
     if (plan.may_move) return;

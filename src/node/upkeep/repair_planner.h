@@ -38,7 +38,7 @@ class RepairPlanner {
   // The nodes have changed.
   void StartOver(const core::StagedStep& staged);
   // Some of its fragments may be misplaced.
-  void ExpectMoves(const core::StagedStep& staged) { PlanFor(staged).may_move = true; }
+  void ExpectMoves(const core::StagedStep& staged) ;
   void Review(const core::StagedStep& staged, const Findings& findings);
   void Forget(Generation generation) { plans_.erase(generation); }
 
@@ -50,6 +50,8 @@ class RepairPlanner {
 
   // Whether nothing is missing here, or misplaced anywhere.
   [[nodiscard]] bool Idle() const { return plans_.empty(); }
+  // All that is left is to move fragments out of crowded racks, which no host's loss could cost.
+  [[nodiscard]] bool IdleButForRacks() const;
   [[nodiscard]] bool Idle(Generation generation) const { return !plans_.contains(generation); }
   [[nodiscard]] bool SeeksOwn() const;
   [[nodiscard]] Own OwnOf(Generation generation) const;
@@ -75,6 +77,7 @@ class RepairPlanner {
     bool any_missing = false;
     bool any_unproven = false;  // Missing, and not proven lost.
     bool any_misplaced = false;
+    bool any_pressing = false;  // Of those, one that does more than crowd a rack.
   };
   // If nothing moves for a while, other adopters are drawn.
   struct Round {
@@ -88,6 +91,7 @@ class RepairPlanner {
     std::uint64_t held_bytes = 0;
     std::uint64_t homeless_bytes = 0;
     int in_vain = 0;  // So many in a row have seen nothing rebuilt or moved.
+    bool only_for_racks = false;
   };
   struct Plan {
     Own own = Own::kNotSought;

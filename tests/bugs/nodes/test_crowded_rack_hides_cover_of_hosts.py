@@ -1,24 +1,12 @@
-"""After a rack's loss the status never says "protected", though repair has covered a host's loss.
+"""After a rack's loss the status says protected once repair has covered a host's loss.
 
-Racks of 2, 2, 1 and 1 hosts have a full backlog, and lose the first. Repair rebuilds every
-fragment, some of them beside another of their stripe in rack b, since c and d have become full.
-
-Right: "protected", and "The loss of a rack is NOT covered". With a smaller backlog, which is the
-control, it says "protected". Got: "NOT protected ... node 2 is still checking or moving fragments",
-until steps are released. Nothing moves, and no step lacks a node or has two parts of a stripe on
-one host.
-
-Cause: `Misplaced` (src/core/cluster/domains.h) holds for a crowded fragment if the live racks are
-enough in number (`RacksCanHold`), whatever room they have. So `RepairPlanner` is never idle, and
-`Keeper::Sound` and `Surveyor::Protected` take that for a host's exposure.
-
-The rule: moves that only a rack's cover needs count against `rack_protected` alone.
+Racks of 2, 2, 1 and 1 hosts have a full backlog, and lose the first. Some fragments are rebuilt
+beside another of their stripe in rack b, since c and d have become full.
 """
 
-from lab import Lab, expect, open_bug, rack_backlogs
+from lab import Lab, expect, rack_backlogs
 
 
-@open_bug("crowded_rack_hides_cover_of_hosts")
 def test_crowded_rack_hides_cover_of_hosts(lab: Lab, trigger: bool) -> None:
     cluster = rack_backlogs.start(lab, "aabbcd")
     rack_backlogs.fall_behind(cluster, 1000 if trigger else 6)

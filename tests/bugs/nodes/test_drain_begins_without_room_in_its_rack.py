@@ -1,26 +1,12 @@
-"""With `--survive rack`, a drain begins though only the node's own rack could take its fragments.
+"""A drain counts only the room that its fragments may move to.
 
 Six hosts in three racks have a backlog of 2+1 stripes, so a fragment may only move within its rack.
-
-Right: the drain ends, or is refused and leaves the cluster protected. The control, with a backlog
-that the rack's other host can take, ends. Got: it begins, fills the rack's other host, and stops.
-The node stays `draining` and takes no puts, and the status says "NOT protected" and "The loss of a
-rack is NOT covered", with no reason, until steps are released. No command takes a drain back, and
-new nodes in other racks do not help. The command blames steps that are "striped over more hosts
-than stay", of which there are none.
-
-Cause: `CheckMemoryWithout` (src/core/membership/membership.cpp) asks `LackingToBringOver`
-(src/core/cluster/room.cpp), which adds up the memory of all nodes that stay. `CheckCanEmpty` knows
-of moves that are forced into one rack, but counts them only for flash.
-
-The rule: the check before a drain counts, for memory as for flash, only the room that a fragment
-may move to.
+The control has a backlog that the rack's other host can take.
 """
 
-from lab import Lab, expect, open_bug, rack_backlogs
+from lab import Lab, expect, rack_backlogs
 
 
-@open_bug("drain_begins_without_room_in_its_rack")
 def test_drain_begins_without_room_in_its_rack(lab: Lab, trigger: bool) -> None:
     cluster = rack_backlogs.start(lab, "aabbcc")
     rack_backlogs.fall_behind(cluster, 16 if trigger else 8)

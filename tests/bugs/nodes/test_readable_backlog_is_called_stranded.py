@@ -1,30 +1,17 @@
-"""After a covered loss, `recover` lists a readable backlog as lost, and `remove` wants `--discard`.
+"""After a covered loss, `recover` lists no step as lost, and `remove` needs no `--discard`.
 
-Three hosts have two nodes each, and one host is destroyed. There is no spare host to repair onto.
-
-Right: `recover` says that the cluster waits for nothing, and `remove` succeeds. So it is for steps
-whose records stay in the ledger, which is the control. Got: `recover` exits with 75 and lists steps
-under "Steps lost", the status says that they "may be unreadable", and `remove` refuses and advises
-to abort them or to give `--discard`. All can be read.
-
-Cause: `MayLackMoreThanParity` (src/node/absences.cpp) counts each absent node as a domain of its
-own once a summary has `any_misplaced`. That is set for a fragment on a dead node too, and not only
-for two in one domain. For the same reason `MayBeMisplaced` tells, during a drain, of "two parts of
-a stripe on one host" where each host has one node.
-
-The rule: a summary keeps apart "is on a node that is leaving" and "shares a domain".
+Three hosts have two nodes each, and one host is destroyed. The steps' records have left the ledger.
 """
 
 import numpy as np
 
 import sluice
-from lab import MIB, Lab, eventually, expect, filled, open_bug
+from lab import MIB, Lab, eventually, expect, filled
 
 STEPS = 24
 SIZE = MIB
 
 
-@open_bug("readable_backlog_is_called_stranded")
 def test_readable_backlog_is_called_stranded(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(6, "--memory", "128MiB")
     for node in range(6):
