@@ -198,7 +198,7 @@ Result<Step> RewindToRestore(StepImport::Context& context, const std::string& na
                             .kind = core::RewindKind::kRestore,
                             .looked_at = now->image.index,
                             .unrestored = std::move(gone),
-.may_leap = true};
+                            .may_leap = true};
   return context.calls.Rewind(name, rewind, context.options.patience).map([&] { return *first; });
 }
 

@@ -57,7 +57,8 @@ bool HoldersShareADomain(const core::State& state, const core::StagedStep& stage
 }
 
 bool MayBeMisplaced(const core::State& state, const core::PlacementSummary& summary) {
-  return WorstCompanyIn(summary) == Company::kSharesDomain || std::ranges::any_of(summary.parts, [&](const auto& part) {
+  return WorstCompanyIn(summary) == Company::kSharesDomain ||
+         std::ranges::any_of(summary.parts, [&](const auto& part) {
            return state.nodes[part.first].domain != part.second.domain;
          });
 }

@@ -81,7 +81,7 @@ struct StoreNews {
   bool flash_hung = false;
   // It hangs, there is none, or something is to be spilled and it is full or takes no writes.
   bool flash_blocked = false;
-  bool verifying = false;     // Some of what an earlier process left in memory may yet prove bad.
+  bool verifying = false;  // Some of what an earlier process left in memory may yet prove bad.
   // How many damaged spill files have so far had their last sound record taken out.
   std::uint64_t damaged_files = 0;
   bool served_ranks = false;  // A put or a get has come.

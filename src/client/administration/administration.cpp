@@ -39,7 +39,8 @@ Steps<void> Administration::Administer(Tries& tries, const std::string& stream,
 Steps<core::Attempt> Administration::Rewind(Tries& tries, std::string stream, Step first,
                                             bool spares_steps) {
   auto ordering =
-      Order(tries, std::move(stream), wire::Rewind{.first = first, .spares_steps = spares_steps, .may_leap = true});
+      Order(tries, std::move(stream),
+            wire::Rewind{.first = first, .spares_steps = spares_steps, .may_leap = true});
   const Result<core::Epoch> begun = co_await ordering;
   co_return begun.map(core::AttemptOf);
 }

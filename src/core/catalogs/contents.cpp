@@ -116,8 +116,9 @@ bool SummariseMore(const Overview& state, const StagedStep& staged, PlacementSum
         if (stripe[column] == kNoNode) continue;
         summary.any_misplaced |= !in_place && Misplaced(state, stripe, column);
         if (!in_place && summary.company) {
-          summary.company = std::max(*summary.company,
-              CompanyAt(site_of(stripe[column]), {stripe.data(), column}, state.policy.parity, site_of));
+          summary.company =
+              std::max(*summary.company, CompanyAt(site_of(stripe[column]), {stripe.data(), column},
+                                                   state.policy.parity, site_of));
         }
         PlacementSummary::Part& part = parts[stripe[column]];
         part.fragments += FragmentMark(placement.put, fragment);

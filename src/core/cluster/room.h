@@ -24,7 +24,8 @@ struct Room {
 
 // What repair is about to bring over from nodes that are down or leaving.
 [[nodiscard]] std::int64_t BytesToBringOver(const State& state);
-// What a node's memory could take of a leaving one's, if it spilled all that its flash has room for.
+// What a node's memory could take of a leaving one's, if it spilled all that its flash has room
+// for.
 [[nodiscard]] std::uint64_t RoomToTakeOver(const Overview& state, const Node& node);
 // How much of what leaving nodes have in memory would find no such room on the nodes that stay.
 [[nodiscard]] std::int64_t LackingToBringOver(const State& state);

@@ -122,9 +122,8 @@ Status CheckCanDrain(State& state, NodeId leaving) {
                 "a node in another rack first",
                 leaving);
   }
-  if (RacksCostCover(state, stays) && !RacksCostCover(state, [](const Node& node) {
-        return !node.removed && !node.draining;
-      })) {
+  if (RacksCostCover(state, stays) &&
+      !RacksCostCover(state, [](const Node& node) { return !node.removed && !node.draining; })) {
     return Fail(Code::kInvalidArgument,
                 "draining node {} would leave racks that cannot cover the loss of two hosts; add "
                 "a host in its rack, or in a new one, first",

@@ -9,9 +9,9 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "base/spread.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/spread.h"
 #include "protocol/catalog_commands.h"
 
 namespace sluice::core {

@@ -76,8 +76,7 @@ std::size_t WidestStripeOn(const State& state, const StagedStep& staged, NodeId 
 // `nowhere` those that none has. It looks at no more than `stripes_left`, and at no catalog that is
 // away, so a long backlog's sums are too low.
 void CountForcedMoves(const State& state, const StagedStep& staged, NodeId node,
-                      std::map<NodeId, Need>& domains, Need& nowhere,
-                      std::uint64_t& stripes_left) {
+                      std::map<NodeId, Need>& domains, Need& nowhere, std::uint64_t& stripes_left) {
   const auto has_room = [](const Need& need) { return need.room > 0; };
   const auto with_room = std::ranges::count_if(std::views::values(domains), has_room);
   for (const PlacementView placement : staged.contents.placements) {

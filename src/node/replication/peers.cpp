@@ -258,7 +258,8 @@ void Peers::Overhear(NodeId node, const Address& address) {
 
 wire::Origin Peers::origin() const {
   return {founding(), state_.metadata_bytes > 0, state_.given_up,
-          static_cast<std::uint32_t>(state_.given_up.empty() ? 0 : state_.nodes.size()), state_.other_foundings};
+          static_cast<std::uint32_t>(state_.given_up.empty() ? 0 : state_.nodes.size()),
+          state_.other_foundings};
 }
 
 bool Peers::Vet(NodeId node, const wire::Origin& theirs) {

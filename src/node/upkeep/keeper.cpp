@@ -129,8 +129,11 @@ void Keeper::TakeTurn(Auditor::Turn turn) {
 
 // Only once all that they held has been freed or rebuilt.
 void Keeper::RemoveDamagedFiles(std::uint64_t first_so_many) {
-  const auto is_lost = [this](Generation generation) { return steps_.Find(generation)->storage.lost; };
-  if (first_so_many == damaged_files_removed_ || !Sound() || std::ranges::any_of(steps_.Generations(), is_lost))
+  const auto is_lost = [this](Generation generation) {
+    return steps_.Find(generation)->storage.lost;
+  };
+  if (first_so_many == damaged_files_removed_ || !Sound() ||
+      std::ranges::any_of(steps_.Generations(), is_lost))
     return;
   store_.RemoveDamagedFiles(damaged_files_removed_ = first_so_many);
 }

@@ -241,9 +241,12 @@ void RepairPlanner::End(const core::StagedStep& staged, Plan& plan) {
   const Sweep sweep = std::exchange(plan.sweep, std::nullopt).value();
   const bool in_vain =
       staged.storage.moved_at == plan.round.moved_at && sweep.held_bytes == plan.last.held_bytes;
-  plan.last = {self_.loop.Now(), sweep.cost, sweep.held_bytes, sweep.homeless_bytes,
+  plan.last = {self_.loop.Now(),
+               sweep.cost,
+               sweep.held_bytes,
+               sweep.homeless_bytes,
                in_vain ? std::min(plan.last.in_vain + 1, kSweepsUntilStuck) : 0,
-sweep.for_moves && !sweep.any_pressing};
+               sweep.for_moves && !sweep.any_pressing};
   if (sweep.for_moves) plan.may_move = sweep.any_misplaced;
   if (plan.own == Own::kNotSought) {
     if (plan.may_move) return;

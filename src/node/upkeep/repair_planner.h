@@ -38,7 +38,7 @@ class RepairPlanner {
   // The nodes have changed.
   void StartOver(const core::StagedStep& staged);
   // Some of its fragments may be misplaced.
-  void ExpectMoves(const core::StagedStep& staged) ;
+  void ExpectMoves(const core::StagedStep& staged);
   void Review(const core::StagedStep& staged, const Findings& findings);
   void Forget(Generation generation) { plans_.erase(generation); }
 

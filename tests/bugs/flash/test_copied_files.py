@@ -2,7 +2,7 @@
 
 import os
 
-from lab import KIB, Lab, Status, declaration, eventually, expect, filled, open_bug
+from lab import KIB, Lab, Status, declaration, eventually, expect, filled
 from lab.flash import await_spills, spill_files, start_with_devices
 
 NODES, STEPS, STEP_BYTES = 3, 260, 512 * KIB

@@ -18,5 +18,6 @@ def test_lost_attempt_called_a_mistake(lab: Lab) -> None:
     for words in (["close", "s"], ["put", "s", "0", "--participant=0", "--offset=0", "-"]):
         told = cluster.sluice(*words, "--attempt", 1, stdin=b"old")
         expect(told.code == DATA_LOST, told)
-    cluster.sluice("rewind", "s", 0).must()
-    cluster.sluice("close", "s", "--attempt", 1).must()
+    attempt = int(cluster.sluice("rewind", "s", 0).must().out)
+    expect(cluster.sluice("close", "s", "--attempt", 1).code == 1, "the old script goes on")
+    cluster.sluice("close", "s", "--attempt", attempt).must()
