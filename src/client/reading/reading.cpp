@@ -489,17 +489,8 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
       }
       if (again) continue;
       if (answer.error().code == Code::kRewound && !answer.error().step) {
-        // It has heard of this rewind, which passed over some numbers.
-        const wire::StreamCommand resume{reader->stream, epoch, wire::Resume{reader->consumer}};
-        auto submitted = liaison_.Submit(tries, resume);
-        const Result<wire::Outcome> begun = co_await submitted;
-        if (!begun) co_return Fail(begun.error());
-        if (begun->epoch != epoch) {
-          // A salvage meanwhile is news, which the next try gets.
-          if (core::EraOf(begun->epoch) == core::EraOf(epoch)) GoOnIn(*reader, epoch, begun->epoch);
-          auto seeking = Seek(tries, reader, step);
-          co_return co_await seeking;
-        }
+        auto seeking = SeekPastLeap(tries, reader, step, epoch);
+        co_return co_await seeking;
       }
       if (answer.error().code == Code::kDataLost) {
         const Result<wire::Outcome> resumed = co_await Resume(tries, *reader);
@@ -554,6 +545,20 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
   }
+}
+
+// The reader has heard of the rewind, which passed over the number that it counted on to.
+Steps<StepPtr> Reading::SeekPastLeap(Tries& tries, ReaderPtr reader, std::optional<Step> step,
+                                     core::Epoch counted) {
+  const wire::StreamCommand resume{reader->stream, counted, wire::Resume{reader->consumer}};
+  auto submitted = liaison_.Submit(tries, resume);
+  const Result<wire::Outcome> begun = co_await submitted;
+  if (!begun) co_return Fail(begun.error());
+  if (begun->epoch == counted) co_return Fail(Code::kUnavailable, "the stream's attempt has changed");
+  // A salvage meanwhile is news, which the next try gets.
+  if (core::EraOf(begun->epoch) == core::EraOf(counted)) GoOnIn(*reader, counted, begun->epoch);
+  auto seeking = Seek(tries, reader, step);
+  co_return co_await seeking;
 }
 
 io::Signal<bool> Reading::NoteDelivered(const Tries& tries, const wire::Open& open, Step step,

@@ -106,12 +106,13 @@ def test_export_forgets_lost_groups(lab: Lab, rewound: str) -> None:
     cluster.release(0).must()
     cluster.wipe(0, 1, 2)
     cluster.found_anew()
-    cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must()
+    attempt = int(cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must().out)
     save(cluster, "s").must()
 
     second = lab.up(name="second")
     load(second).must()
-    attempt = 1 if rewound == "before the move" else int(second.sluice("rewind", "s", 0).must().out)
+    if rewound == "after it":
+        attempt = int(second.sluice("rewind", "s", 0).must().out)
     second.put(0, b"second attempt", "--attempt", attempt)
     second.sluice("close", "s", "--attempt", attempt).must()
     seen = read_on(second)
