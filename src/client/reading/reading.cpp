@@ -126,6 +126,21 @@ void ForgetOpened(ReaderState& reader, Step step, core::Epoch epoch) {
     reader.opened.erase(found);
 }
 
+void NoteOpened(StepState& opened, const wire::Opened& answer, Token token, bool by_number) {
+  ReaderState& reader = *opened.reader;
+  reader.incomplete.erase(answer.step);
+  for (const Step ended : answer.ended) ForgetOpened(reader, ended, opened.epoch);
+  reader.reads.Add(answer.step);
+  reader.resumed = reader.resumed || !by_number;
+  const auto [own, is_new] = reader.opened.try_emplace(answer.step);
+  const std::uint64_t identity =
+      HashOf(opened.fingerprint, answer.put_in, static_cast<std::uint64_t>(answer.generation));
+  opened.first_open = is_new || !Recognise(reader, own->second, identity, answer.vouched_since);
+  if (opened.first_open)
+    own->second = {.epoch = opened.epoch, .identity = identity, .token = token};
+  if (opened.first_open || by_number) own->second.index = answer.index;
+}
+
 // The open is remembered, so that a release by number is refused too, however often it is tried.
 void NoteRefused(ReaderState& reader, Step step, LogIndex opened_at) {
   const auto found = reader.opened.find(step);
@@ -529,18 +544,7 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
       auto noted = NoteDelivered(tries, open, answer->step, /*incomplete=*/false);
       co_await noted;
     }
-    reader->incomplete.erase(answer->step);
-    for (const Step ended : answer->ended) ForgetOpened(*reader, ended, epoch);
-    reader->reads.Add(answer->step);
-    reader->resumed = reader->resumed || !step;
-    const auto [own, is_new] = reader->opened.try_emplace(answer->step);
-    const std::uint64_t identity =
-        HashOf(opened->fingerprint, answer->put_in, static_cast<std::uint64_t>(answer->generation));
-    opened->first_open =
-        is_new || !Recognise(*reader, own->second, identity, answer->vouched_since);
-    if (opened->first_open)
-      own->second = {.epoch = epoch, .identity = identity, .token = open.pin.token};
-    if (opened->first_open || step) own->second.index = answer->index;
+    NoteOpened(*opened, *answer, open.pin.token, step.has_value());
     withdrawal.command.reset();
     if (opened->first_open || step) co_return opened;
     Abandon(*opened);  // Another thread's Next got this step first.
@@ -550,11 +554,14 @@ Steps<StepPtr> Reading::Seek(Tries& tries, ReaderPtr reader, std::optional<Step>
 // The reader has heard of the rewind, which passed over the number that it counted on to.
 Steps<StepPtr> Reading::SeekPastLeap(Tries& tries, ReaderPtr reader, std::optional<Step> step,
                                      core::Epoch counted) {
-  const wire::StreamCommand resume{reader->stream, counted, wire::Resume{reader->consumer}};
+  const wire::StreamCommand resume{
+      reader->stream, counted,
+      wire::Resume{.consumer = reader->consumer, .worker = reader->worker}};
   auto submitted = liaison_.Submit(tries, resume);
   const Result<wire::Outcome> begun = co_await submitted;
   if (!begun) co_return Fail(begun.error());
-  if (begun->epoch == counted) co_return Fail(Code::kUnavailable, "the stream's attempt has changed");
+  if (begun->epoch == counted)
+    co_return Fail(Code::kUnavailable, "the stream's attempt has changed");
   // A salvage meanwhile is news, which the next try gets.
   if (core::EraOf(begun->epoch) == core::EraOf(counted)) GoOnIn(*reader, counted, begun->epoch);
   auto seeking = Seek(tries, reader, step);

@@ -83,7 +83,7 @@ class Reading {
   Steps<std::size_t> PeekAtAll(Tries& tries, const std::vector<ReaderPtr>& readers, bool waits);
   // Finds where a new reader resumes, and confirms what any has been told.
   Steps<StepPtr> SeekPastLeap(Tries& tries, ReaderPtr reader, std::optional<Step> step,
- core::Epoch counted);
+                              core::Epoch counted);
   Steps<void> PrepareToOpen(Tries& tries, ReaderState& reader);
   // Open, for as long as no other call changes what the reader knows.
   Steps<StepPtr> Seek(Tries& tries, ReaderPtr reader, std::optional<Step> step);

@@ -106,7 +106,9 @@ def test_export_forgets_lost_groups(lab: Lab, rewound: str) -> None:
     cluster.release(0).must()
     cluster.wipe(0, 1, 2)
     cluster.found_anew()
-    attempt = int(cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must().out)
+    attempt = int(
+        cluster.sluice("rewind", "s", 0 if rewound == "before the move" else 1).must().out
+    )
     save(cluster, "s").must()
 
     second = lab.up(name="second")
