@@ -53,6 +53,8 @@ set_tests_properties(
   Window.ThatIsDeclaredOutlastsAnyOtherStreams
   WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/false
   WithAndWithoutAQuota/ManyStreams.TakeTurnsThoughEachWouldKeepItsRoom/true
+  bugs.datasets.follower_calls_sound_archive_damaged
+  bugs.datasets.row_is_shown_before_its_count_and_bounds
   bugs.upgrade.a_busy_store_is_repaired
   bugs.upgrade.a_busy_store_opens_whole
   bugs.upgrade.an_earlier_store_is_not_deleted_unread
