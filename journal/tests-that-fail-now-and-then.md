@@ -196,6 +196,8 @@ node's note before the node had written it, so the test was made to wait for the
 | The new ones, at a load of 100 to 400 | 427 | 0 |
 | Those of open bugs, four times, with every thread held for up to 0.3 s | 208 | 8 |
 | All, with clients held for up to 0.7 s and each sync for up to 60 ms | 1,813 | 6 |
+| Those of clients and streams, unhindered, after the first changes for crowded hosts | 488 | 0 |
+| The history's runs, unhindered | 52 | 2 |
 
 So load alone finds almost nothing, as before. Holding the nodes too mostly finds narrow stripes, which a real machine seldom causes, since each node has a session of its own.
 `STALL_NO_NODES` holds only what really starves in CI. Printing the two sides of each ratio found more than another round would have.
@@ -210,6 +212,7 @@ So load alone finds almost nothing, as before. Holding the nodes too mostly find
 | `fourth_vote_exposes_one_site` passed, in two runs of six | The bug is a state that lasts a moment, so it is marked `by_chance` | The test's |
 | `rewind_after_salvage` was told of no loss | Its full disk had stopped two copies of the ledger, and the third went on. `FullDisk.fill` had waited for one call to time out, and now waits until every voter says that it cannot write | The harness's |
 | `history.membership` wanted `data_lost`, and got `rewound` | The stream was closed at the reboot and kept its steps, so it owed no word. The checker knew that rule, and forgot it when a rewind reopened the stream before the reader called again. It now remembers, and passes the same record | The check's |
+| In `history.dormant`, a paused producer died of SIGHUP | The shell that had started the round ended within that pause of 1.6 s. I infer that this sent the signal, though only the stopped process died. It resembles [the writer that vanished](#the-paused-writer-that-vanished) | Not traced further |
 | By reading: a test stopped a conversion when it saw its draft, and three took a leader from a status that need have none | A preloaded `open` now stops it there, and `leader()` waits | The tests' |
 | `follower_calls_sound_archive_damaged` ran out of 600 s with slow syncs | It was in its ninth round of twelve, each with thousands of syncs. It takes 60 to 100 s otherwise | Unchanged |
 | `queued_gets_overrun_their_timeout` had 8 of 600 gets left after 90 s, with clients held and a load of 400 | A timeout leaves out the client's own stalls | Taken for the load's, and unchanged |
