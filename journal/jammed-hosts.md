@@ -48,4 +48,29 @@ A host that spoke through one process would need neither rule.
 
 `MBIT=1000 PACKETS_PER_S=9000 bench/hosts.sh` still jammed, on a very busy machine. A host of 640 ranks opened 1,500 to 2,700 connections a second throughout, and 62,000 in 31 s, where
 about 10,000 would do. Its card's queue was under the 500 ms that count as a jam in each look of the first 16 s, so presumably no wait was forgiven. Then SYNs were sent again, the connections being made
-rose from 250 to 7,900, and the queue to 35,000 packets. So it is the first loop again. In a second run, a third of the connections being made were to control ports. It is not mended.
+rose from 250 to 7,900, and the queue to 35,000 packets. So it is the first loop again. In a second run, a third of the connections being made were to control ports. The next section mends it.
+
+## A host that speaks once
+
+[A count of the packets](trials/control/census.py) on a host of 160 ranks and 2,250 packets a second showed 1,000 a second for pings alone, with their answers and acknowledgements, for as long as it ran.
+By the rules, late answers could also make each rank call five voters twice a second. Two changes followed.
+
+1. [One ping for a host](control-packets.md), a budget for the pings of ranks that wait, and one call to the voters for all.
+2. **The host's ranks share how long an answer takes at present.** It is the round trip of the last request to be sent, of all that were answered. A link or a gateway is excused for two and a half times that, and once more after a ping.
+
+The second is not a peak, which would learn from one slow node and then wait out a dead one. In a queue that all share, the last request to be answered is as late as any, and otherwise one prompt node outweighs the rest.
+It lapses when answers stop, and it sees a queue at a switch or in a hypervisor as well as one at the card.
+
+| `MBIT=1000 PACKETS_PER_S=9000`, 32 nodes, a very busy machine | Median stall, s | Worst | Packets that closed data connections |
+|---|--:|--:|--:|
+| One host of 640 ranks, with the first change | 2.1 | 2.2 | 1,540 |
+| With both | 2.4 | 2.6 | 450 |
+| `bench/hosts.sh` as it is, with two such hosts, twice | 3.3; 2.0 | 12.5; 2.3 | Not counted; 2,240 on one host |
+
+The bytes alone need 1.1 s, and 0.6.0 was not run again. **So the first change is what ends the jam,** and I had expected it to take both. One run each does not show that the second gains time. It is kept because it is the only rule that sees beyond the host:
+in `BusyHost.AQueueBeyondItCostsNoConnection`, a step sends 30% more than a calm one without it, and less than the limit of 25% with it.
+
+The connections that are still given up all fall in the first 3 s, before the ranks have any answers to share. The step of 12.5 s is not traced.
+
+Harder cases still jam or crawl. With 160 ranks, and 900 packets a second on every link, the nodes' included, neither change got as far as a put in 80 s. Once the ranks also shared the news of slow nodes they did, but ended no run in 50 s.
+What is left there is news of nodes that seem silent, second opinions on new connections, and probes. A rank that no gateway has answered yet shares nothing with its neighbours.

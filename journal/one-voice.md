@@ -77,5 +77,7 @@ A stopped rank was lost after 2.2 s, and taken back when it ran again. When half
 
 ## What is left
 
+Since then, [ranks that put and wait share the voice too](control-packets.md). This is how it was before.
+
 Ranks that wait for an answer still ping their own gateways, 4 to 20 times a second, since that is how a dead gateway shows within 200 ms. During steps on a host with 7,000 packets a second,
 all control traffic was a fifth to a quarter of the packets, calls included. Bare acknowledgements on data connections were 40% to 50%. Nothing here has run on many machines.
