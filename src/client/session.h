@@ -7,7 +7,7 @@
 #include <string>
 
 #include "client/administration/administration.h"
-#include "client/carriers/direct_carrier.h"
+#include "client/carriers/combining_carrier.h"
 #include "client/gateway/liaison.h"
 #include "client/reading/reading.h"
 #include "client/tables/step_lists.h"
@@ -22,7 +22,7 @@ struct SessionBasis {
       : liaison(loop, std::move(source), std::move(make_path), attempt, std::move(hooks)) {}
 
   Liaison liaison;
-  DirectCarrier carrier{liaison};
+  CombiningCarrier carrier{liaison};
   StepLists lists{liaison, carrier};
 };
 
@@ -65,6 +65,7 @@ class Session : private SessionBasis, public Writing, public Reading, public Adm
   // These two are as StepLists'.
   void AlwaysAskDirectory() { lists.AlwaysAskDirectory(); }
   [[nodiscard]] std::uint64_t tables_read() const { return lists.tables_read(); }
+  [[nodiscard]] const CombiningCarrier::Counts& combined_puts() const { return carrier.counts(); }
 
   using Reading::Abandon;
   using Reading::UndoOpen;

@@ -17,7 +17,7 @@ namespace sluice::core {
 struct Member {
   Rank participant = 0;
   bool seal = false;
-  std::optional<Named<PackedLayout>> layout{};  // With its body. None for an empty put.
+  std::optional<Named<PackedLayout>> layout{};  // A series has its body. None for an empty put.
   Digest contents{};                            // The same as if it were stored alone.
   std::uint64_t start = 0;                      // Of its bytes, in the stripes.
   SharedValues shared{};

@@ -22,10 +22,11 @@ struct PreparedPut {
   std::optional<transfer::PutJob> job{};  // Unless it has no bytes to store.
   bool repeat_only = false;               // Then the job's bytes are only hashed.
   // Is told how storing has ended, even with no job. Unless that and this both succeed, nothing is
-  // committed.
+  // committed. It may be told again, and before there is a placement, if a neighbour is to store.
   std::function<Status(const Status& stored)> on_stored{};
   // The ledger wants the layout's body, or a check of index lists. This changes `commit` to suit.
   std::function<Steps<void>(const wire::Outcome& asked)> amend{};
+  bool may_have_company = false;  // It may carry its neighbours' puts, or be carried.
 };
 
 // One try of several small puts to a step that has room. Each member names its own writer, and its

@@ -17,14 +17,19 @@ Steps<void> DigestFor(wire::Commit& commit, transfer::DataPath& path, transfer::
 }  // namespace
 
 Steps<void> DirectCarrier::Put(Tries& tries, PreparedPut put) {
-  wire::Commit& commit = put.commit;
   Status outcome;
   if (put.job) {
     const io::Span span("put/store");
-    auto sending = (put.repeat_only ? DigestFor : transfer::StoreFor)(commit, liaison_.data(),
+    auto sending = (put.repeat_only ? DigestFor : transfer::StoreFor)(put.commit, liaison_.data(),
                                                                       *std::move(put.job));
     outcome = co_await sending;
   }
+  auto concluding = Conclude(tries, std::move(put), std::move(outcome));
+  co_return co_await concluding;
+}
+
+Steps<void> DirectCarrier::Conclude(Tries& tries, PreparedPut put, Status outcome) {
+  const wire::Commit& commit = put.commit;
   const Status judged = put.on_stored(outcome);
   if (outcome) outcome = judged;
   if (outcome) outcome = co_await Commit(tries, put);

@@ -13,6 +13,8 @@ class DirectCarrier final : public Carrier {
   Steps<void> Put(Tries& tries, PreparedPut put) override;
   Steps<std::vector<core::Unaccepted>> PutBatch(Tries& tries, PreparedBatch batch) override;
   Steps<void> Get(Tries& tries, transfer::GetJob job, LogIndex& index) override;
+  // The rest of Put, once storing has ended so.
+  Steps<void> Conclude(Tries& tries, PreparedPut put, Status outcome);
 
  private:
   Steps<void> Commit(Tries& tries, PreparedPut& put);

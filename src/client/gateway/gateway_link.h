@@ -78,6 +78,12 @@ class GatewayLink final : private io::Receiver {
   [[nodiscard]] const wire::Credentials& credentials() const { return cluster_.credentials; }
   // The furthest entry that any answer has followed.
   [[nodiscard]] LogIndex seen() const { return seen_.index; }
+  [[nodiscard]] const core::Landmark& landmark() const { return seen_; }
+  // An answer that a neighbour had for this client has followed that.
+  void NoteSeen(const core::Landmark& landmark) {
+    if (landmark.era == seen_.era && landmark.index > seen_.index) seen_ = landmark;
+  }
+  [[nodiscard]] const StripePolicy& policy() const { return map_.policy; }
   // Dead or removed, by the map.
   [[nodiscard]] bool IsGone(NodeId node) const;
   [[nodiscard]] bool AnyIsGone() const { return any_is_gone_; }

@@ -381,6 +381,8 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
   commit.author = writer.author(grant->lease_dropped);
   PreparedPut put{writer.stream, writer.epoch, writer.life, commit};
   put.repeat_only = grant->repeat_only;
+  // One that runs beside its model must not take the model's core for others.
+  put.may_have_company = !call.notice && !call.checked_cut;
   const bool for_room = grant->backlogged && packing_ == transfer::Packing::kForSpeed;
   if (!sources->layout.empty()) {
     commit.layout = {sources->packed.digest};
@@ -395,7 +397,7 @@ Steps<void> Writing::Store(Tries& tries, WriterState& writer, const Turn& turn, 
       call.refused_since = loop_.Now();
     }
     if (!sent) return sent;
-    if (commit.layout && !for_room) writer.packing_pays = WentPacked(commit);
+    if (commit.placement && !for_room) writer.packing_pays = WentPacked(commit);
     return TakeFlaws(call).map([&] { offer(commit.layout, commit.contents); });
   };
   auto carrying = Carry(tries, writer, call, std::move(put));

@@ -35,11 +35,22 @@ bool HasTakenPut(const StreamContext& context, const CommitBatch& batch) {
          });
 }
 
+// Likewise with those of a put that must come again, to bring its layout.
+bool LacksLayout(const StreamContext& context, const CommitBatch& batch) {
+  const StagedStep* staged = context.state.FindLive(context.stream, batch.step);
+  return staged != nullptr && !staged->complete() &&
+         std::ranges::any_of(batch.members, [&](const Member& member) {
+           const auto& layout = member.layout;
+           return layout && !layout->body && !staged->tiles().Find(layout->digest) &&
+                  !FindLayout(context.state, *staged, layout->digest);
+         });
+}
+
 class BatchJudge {
  public:
   BatchJudge(StreamContext& context, CommitBatch& batch)
       : context_(context),
-        sifts_(HasTakenPut(context, batch)),
+        sifts_(HasTakenPut(context, batch) || LacksLayout(context, batch)),
         commit_{.step = batch.step,
                 .generation = batch.generation,
                 .placement = std::move(batch.placement),

@@ -13,10 +13,15 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Board::Memory.
-constexpr int kLayoutVersion = 12;
+constexpr int kLayoutVersion = 13;
 constexpr std::size_t kSeats = 512;
 constexpr std::size_t kWordBits = 64;
 constexpr Duration kSeatLapse = 2s;
+// A claim whose thread only waits for a core counts for this long. If those behind it passed, all
+// of a busy host's ranks would work at once, and each would be later still.
+constexpr Duration kLongestWaitForCore = 1s;
+// Their loads are enough to fill a link of 25 Gbit/s.
+constexpr std::uint64_t kMostGatherers = 4;
 // A newcomer leaves up to so many free seats to those who have waited.
 constexpr std::size_t kMostKeptSeats = kSeats / 8;
 // Where no byte crosses a link, delays show only that processors are shared, and a smaller budget
@@ -56,8 +61,13 @@ struct alignas(kCacheLineBytes) SharedSeat {
   Word stream;
   Word claimed;
   Word ring_at;
-  Word first;
+  std::atomic<std::uint8_t> first;
+  std::atomic<std::uint8_t> leads;
+  std::atomic<std::uint8_t> gathers;
   SharedInstant alive_at;
+  std::atomic<io::Neighbours::Thread> thread;  // That showed life then. 0: there is no use asking.
+  SharedInstant sighted_at;                    // When it was last found waiting for a core,
+  SharedDuration cpu_time;                     // and what it had used when it first was.
   std::array<std::atomic<std::uint32_t>, kMaxCards> on_cards;
 };
 
@@ -106,6 +116,10 @@ void Include(SharedNodes& nodes, NodeId node) {
 }
 
 using io::Within;
+
+bool ShowsLife(Instant alive_at, Instant now) {
+  return alive_at > now - kClaimLapse && alive_at < now + kLongestDoze;
+}
 
 bool IsOfRanksAndMemory(Traffic traffic) {
   return traffic == Traffic::kPuts || traffic == Traffic::kGets;
@@ -202,8 +216,14 @@ bool Board::Update(const Seat& seat, const Claim& claim) {
   }
   shared.generation.store(seat.generation, kRelaxed);
   shared.first.store(seat.first ? 1 : 0, kRelaxed);
+  shared.leads.store(seat.leads ? 1 : 0, kRelaxed);
+  shared.gathers.store(seat.gathers ? 1 : 0, kRelaxed);
   shared.claimed.store(claim.bytes, kRelaxed);
   shared.alive_at.store(claim.alive_at, kRelaxed);
+  // One that is stuck lets its claim lapse on purpose.
+  const bool is_stuck = !ShowsLife(claim.alive_at, loop_.Now() + kSeatRenewal);
+  shared.thread.store(is_stuck ? 0 : neighbours_->own_thread(), kRelaxed);
+  shared.sighted_at.store({}, kRelaxed);
   if (queue.uses_cards.load(kRelaxed) == 0 && claim.on_cards != BytesByCard{}) queue.uses_cards = 1;
   for (std::size_t card = 0; card < kMaxCards && queue.uses_cards.load(kRelaxed) != 0; ++card) {
     shared.on_cards[card].store(claim.on_cards[card], kRelaxed);
@@ -230,11 +250,47 @@ void Board::ReadQueue(Traffic traffic) {
       const Instant alive_at = seat.alive_at.load(kRelaxed);
       if (!Within(kSeatLapse, alive_at, now)) queue.WordOf(index) &= ~SharedQueue::BitOf(index);
       const std::uint64_t claimed = std::min(seat.claimed.load(kRelaxed), kMostBudgetBytes);
-      queue_.push_back({seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed),
-                        Within(kClaimLapse, alive_at, now) ? claimed : 0, seat.bytes.load(kRelaxed),
-                        seat.stream.load(kRelaxed), index, seat.first.load(kRelaxed) != 0});
+      queue_.push_back({seat.generation.load(kRelaxed), seat.ticket.load(kRelaxed), claimed,
+                        seat.bytes.load(kRelaxed), seat.stream.load(kRelaxed), index,
+                        seat.first.load(kRelaxed) != 0, seat.leads.load(kRelaxed) != 0,
+                        seat.gathers.load(kRelaxed) != 0, !ShowsLife(alive_at, now)});
       bytes_by_stream_[queue_.back().stream] += queue_.back().bytes;
     }
+  }
+}
+
+// What one neighbour finds holds for all, since to ask costs several system calls.
+bool Board::WaitsForCore(Traffic traffic, const Entry& late) {
+  SharedSeat& seat = memory_[traffic].seats[late.index];
+  const Instant now = loop_.Now();
+  io::Neighbours::Thread thread = seat.thread.load(kRelaxed);
+  if (thread == 0 || !Within(kLongestWaitForCore, seat.alive_at.load(kRelaxed), now)) return false;
+  const Instant sighted_at = seat.sighted_at.load(kRelaxed);
+  if (sighted_at != Instant() && Within(kClaimLapse, sighted_at, now)) return true;
+
+  const auto [state, cpu_time] = neighbours_->Sight(thread);
+  if (sighted_at == Instant()) seat.cpu_time.store(cpu_time, kRelaxed);
+  // It may have gone back to its program.
+  if (state == io::Sighting::State::kRunnable &&
+      seat.cpu_time.load(kRelaxed) > cpu_time - kSeatRenewal) {
+    seat.sighted_at.store(now, kRelaxed);
+    return true;
+  }
+  if (ShowsLife(seat.alive_at.load(kRelaxed), loop_.Now())) return true;  // It has run meanwhile.
+  seat.thread.compare_exchange_strong(thread, 0);
+  return false;
+}
+
+// Only those of one step change places, so no other stream waits the longer for it.
+void Board::LetLeadersPass() {
+  const auto step_of = [](const Entry& entry) {
+    return std::tuple(entry.first, entry.generation, entry.stream);
+  };
+  for (auto from = queue_.begin(); from != queue_.end();) {
+    const auto to = std::find_if(
+        from, queue_.end(), [&](const Entry& entry) { return step_of(entry) != step_of(*from); });
+    std::stable_partition(from, to, std::mem_fn(&Entry::leads));
+    from = to;
   }
 }
 
@@ -256,7 +312,7 @@ void Board::ReadCards(Traffic traffic) {
   Allotment& allotment = allotments_[static_cast<std::size_t>(traffic)];
   HostLoads& loads = allotment.loads = {};
   for (const Entry& entry : queue_) {
-    for (std::size_t card = 0; card < kMaxCards && entry.claimed > 0; ++card) {
+    for (std::size_t card = 0; card < kMaxCards && entry.claimed > 0 && !entry.is_late; ++card) {
       loads.bytes[card] += queue.seats[entry.index].on_cards[card].load(kRelaxed);
     }
   }
@@ -295,6 +351,7 @@ void Board::Allot(Traffic traffic) {
   std::ranges::sort(queue_, {}, [](const Entry& entry) {
     return std::tuple(!entry.first, entry.generation, entry.ticket);
   });
+  if (std::ranges::any_of(queue_, &Entry::leads)) LetLeadersPass();
   if (traffic != Traffic::kPuts && bytes_by_stream_.size() > 1) TakeStreamsInTurn();
   const Instant now = loop_.Now();
   const Instant rest_until = queue.rest_until;
@@ -308,7 +365,8 @@ void Board::Allot(Traffic traffic) {
   allotment.overtakes.resize(kSeats);
   allotment.claims = 0;
   claimed_by_class_.clear();
-  for (const Entry& entry : queue_) {
+  std::uint64_t gatherers = 0;
+  for (Entry& entry : queue_) {
     const SizeClass size{PowerOfTwo(entry.bytes), PowerOfTwo(bytes_by_stream_.at(entry.stream))};
     std::uint64_t ahead = 0;
     for (const auto& [other, claimed] : claimed_by_class_) {
@@ -316,11 +374,17 @@ void Board::Allot(Traffic traffic) {
                          other.stream <= size.stream + kStreamClassesAbove;
       if (waits) ahead += claimed;
     }
+    if (entry.gathers && gatherers >= kMostGatherers) {
+      ahead = std::max(ahead, budget + (gatherers - kMostGatherers) * entry.claimed);
+    }
     const std::uint64_t allowance = budget - std::min(budget, ahead);
+    if (entry.is_late && (allowance == 0 || entry.claimed == 0 || !WaitsForCore(traffic, entry)))
+      entry.claimed = 0;
     allotment.ahead[entry.index] = ahead;
     allotment.overtakes[entry.index] = ahead < allotment.claimed;
     allotment.claimed += entry.claimed;
     if (entry.claimed > 0) ++allotment.claims;
+    if (entry.claimed > 0 && entry.gathers) ++gatherers;
     claimed_by_class_[size] += entry.claimed;
 
     SharedSeat& seat = queue.seats[entry.index];

@@ -31,6 +31,9 @@ inline constexpr std::size_t kTrafficKinds = 4;
 inline constexpr Duration kSeatRenewal = 25ms;
 // since its claim no longer counts once it has shown no life for this long.
 inline constexpr Duration kClaimLapse = 60ms;
+// One that is far from its turn may say that it will not be for this long. Those behind it may be
+// dozing too, so it holds them up for twice this and a lapse if it stops.
+inline constexpr Duration kLongestDoze = 100ms;
 
 // Tells a cluster from others on the host. Only those who hold the key can guess it.
 [[nodiscard]] std::string BoardName(const wire::Credentials& credentials);
@@ -47,12 +50,15 @@ class Board {
     std::uint64_t ticket = 0;
     std::size_t index = 0;
     bool first = false;  // It has had its turn once, and goes before all that have not.
+    bool leads = false;  // It takes the place of the first of its step.
+    // It may take others along at its turn. So only a few such go at once, whatever the budget.
+    bool gathers = false;
   };
   struct Claim {
     std::uint64_t bytes = 0;    // Kept from those behind.
     std::uint64_t ring_at = 0;  // The allowance that is worth a ring of its bell. 0: none is.
-    Instant alive_at;
-    BytesByCard on_cards{};  // Of all the transfers of its thread, if it speaks for them.
+    Instant alive_at;           // In the future, for one that dozes.
+    BytesByCard on_cards{};     // Of all the transfers of its thread, if it speaks for them.
   };
 
   // `name` tells clusters apart. `on_ring` is called when a claim's `ring_at` has been reached,
@@ -119,6 +125,9 @@ class Board {
     std::uint64_t stream = 0;
     std::uint32_t index = 0;
     bool first = false;
+    bool leads = false;
+    bool gathers = false;
+    bool is_late = false;  // Its claim counts only if it waits for a core.
   };
   // Transfers that are alike in their own bytes and in their streams', to a power of two.
   struct SizeClass {
@@ -141,9 +150,11 @@ class Board {
   // Makes up for lost calls and abandoned seats, unless a neighbour has just done so.
   void Refill(Traffic traffic);
   void ReadQueue(Traffic traffic);
+  [[nodiscard]] bool WaitsForCore(Traffic traffic, const Entry& late);
   // After ReadQueue.
   void ReadCards(Traffic traffic);
   // For a queue that is in the order of its steps.
+  void LetLeadersPass();
   void TakeStreamsInTurn();
 
   io::Loop& loop_;

@@ -67,7 +67,6 @@ void Flow::Seat(Job& job) {
       board_->Sit({job.traffic_, job.place_.first, job.total_bytes_, stream}, job.group_.seats);
   job.group_.lacks_seats = !job.seat_;
   if (!job.seat_) return LookForSeatLater();
-  RenewLater();
   job.seat_->first = job.goes_first_;
   job.seated_at_ = loop_.Now();
   job.moved_before_ = board_->Moved(job.traffic_);
@@ -121,6 +120,7 @@ void Flow::Work(Group& group) {
   }
 
   spent_bytes_ = 0;
+  group.doze = kLongestDoze;
   for (const bool overtaking : {true, false}) {
     if (overtaking && !seated) continue;
     for (const auto& [place, job] : group.jobs) {
@@ -130,6 +130,7 @@ void Flow::Work(Group& group) {
     }
   }
   group.due = false;
+  if (seated) RenewLater();
   if (spent_bytes_ >= kSpellBytes) Schedule(group);
 }
 
@@ -165,8 +166,11 @@ void Flow::Work(Job& job) {
   if (job.awake_ && job.in_flight_bytes_ == 0) {
     // Only claims that show life can hold it.
     NoteWaiting(job, held ? loop_.Now() : group.moved_at);
+    if (held && job.seat_) job.OnHeld(board_->ClaimedAhead(*job.seat_));
   }
-  if (job.seat_) Publish(job, held);
+  if (!job.seat_) return;
+  Publish(job, held);
+  group.doze = std::min(group.doze, held ? DozeOf(job) : kSeatRenewal);
 }
 
 bool Flow::HasRoom(const Group& group) const {
@@ -200,6 +204,7 @@ void Flow::Publish(Job& job, bool waiting) {
   if (std::ranges::find_if(job.group_.jobs, is_seated)->second == &job)
     claim.on_cards = CardsFor(job.seat_->traffic).own();
   if (waiting) claim.ring_at = in_flight == 0 ? 1 : in_flight + kRingBytes;
+  if (waiting) claim.alive_at += DozeOf(job) - kSeatRenewal;
   if (board_->Update(*job.seat_, claim)) return;
   // With no seat to be had, it goes by the allowance of whoever has its old one.
   if (const auto seat = board_->Sit(*job.seat_)) job.seat_ = seat;
@@ -215,15 +220,33 @@ Instant Flow::LastLifeOf(const Job& job) const {
                            kClaimLapse);
 }
 
+// Whoever wakes finds the claims that have lapsed, and rings for all. So only the next in line need
+// look often, and a wake-up costs a busy host as much as a packet does.
+Duration Flow::DozeOf(const Job& job) const {
+  // A larger job must be awake to connect before its turn, and does far more for each wake-up.
+  constexpr std::uint64_t kMostDozingBytes = kMiB;
+  if (job.in_flight_bytes_ > 0 || job.traffic_ != Traffic::kPuts ||
+      job.total_bytes_ > kMostDozingBytes) {
+    return kSeatRenewal;
+  }
+  const std::uint64_t ahead = board_->ClaimedAhead(*job.seat_);
+  const std::uint64_t before_its_turn = ahead - std::min(ahead, board_->Budget(job.traffic_));
+  const std::uint64_t places = before_its_turn / (job.total_bytes_ + 1);
+  return kSeatRenewal * std::min<std::int64_t>(1 + places, kLongestDoze / kSeatRenewal);
+}
+
 void Flow::RenewLater() {
-  if (std::exchange(renewing_, true)) return;
-  loop_.After(kSeatRenewal, lifetime_.Guard([this] {
-    renewing_ = false;
+  std::optional<Duration> doze;
+  for (const Group& group : seated_) {
+    if (group.lacks_seats ? group.seats == 0 : group.jobs.empty()) continue;
+    doze = std::min(doze.value_or(kLongestDoze), group.seats > 0 ? group.doze : kSeatRenewal);
+  }
+  if (!doze) return renewal_.reset();
+  if (renewal_ && renewal_at_ <= loop_.Now() + *doze) return;
+  renewal_at_ = loop_.Now() + *doze;
+  loop_.After(*doze, renewal_.emplace().Guard([this] {
+    renewal_.reset();
     ScheduleSeated();
-    const auto is_seated = [](const Group& group) {
-      return group.lacks_seats ? group.seats > 0 : !group.jobs.empty();
-    };
-    if (std::ranges::any_of(seated_, is_seated)) RenewLater();
   }));
 }
 
@@ -291,6 +314,8 @@ bool Job::AmongFailures() const {
 void Job::Retire() {
   group_.jobs.erase(place_);
   LeaveSeat();
+  const auto is_empty = [](const Flow::Group& group) { return group.jobs.empty(); };
+  if (std::ranges::all_of(flow_.seated_, is_empty)) flow_.renewal_.reset();
 }
 
 void Job::LeaveSeat() {
@@ -314,6 +339,16 @@ void Job::Wake() {
 void Job::GoFirst() {
   goes_first_ = true;
   if (seat_) seat_->first = true;
+}
+
+void Job::Lead() {
+  if (seat_) seat_->leads = true;
+}
+
+// On a long path, the round trips that this adds would cost more than fewer requests save.
+void Job::Gather() {
+  constexpr Duration kLongPath = 10ms;
+  if (seat_ && group_.path < kLongPath) seat_->gathers = true;
 }
 
 Duration Job::UsualPatience() const {

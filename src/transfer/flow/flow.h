@@ -55,6 +55,7 @@ class Flow {
     Duration path{};                // Of the last answer.
     bool scarce = false;            // The host's jobs wanted all of their budget at the last look.
     bool due = false;
+    Duration doze = kSeatRenewal;  // The least of its seats', as of the last look.
     Instant moved_at = Instant::min();
     // When a job last failed to reach its nodes, if none has succeeded since.
     Instant unreached_at = Instant::min();
@@ -80,6 +81,8 @@ class Flow {
   }
   void Publish(Job& job, bool waiting);
   [[nodiscard]] Instant LastLifeOf(const Job& job) const;
+  // How long a job that is held may sleep, unless it is rung.
+  [[nodiscard]] Duration DozeOf(const Job& job) const;
   void RenewLater();
   void LookForSeatLater();
 
@@ -93,7 +96,8 @@ class Flow {
   std::uint64_t next_serial_ = 0;
   std::uint64_t spent_bytes_ = 0;
   Instant bytes_moved_at_ = Instant::min();
-  bool renewing_ = false;
+  std::optional<io::Lifetime> renewal_;  // While one is due,
+  Instant renewal_at_;                   // at this time.
   bool looking_ = false;
   io::Lifetime lifetime_;
 };
@@ -134,6 +138,10 @@ class Job : public Transfer {
   void Expect(std::uint64_t bytes) { left_bytes_ = bytes; }
   // For a new job that takes up one whose turn had come.
   void GoFirst();
+  // It takes the place of the first of its step in the queue.
+  void Lead();
+  // See Board::Seat.
+  void Gather();
   // The most that one Step should take.
   [[nodiscard]] std::uint64_t StepBytes() const;
   // As many as its host moves in that time, at the pace kept since it sat down. 0 with no seat.
@@ -193,6 +201,8 @@ class Job : public Transfer {
   virtual void Step() = 0;
   // Called once, shortly before its first Step.
   virtual void Prepare() {}
+  // Called now and then while it has nothing in flight, and waits behind so many bytes.
+  virtual void OnHeld(std::uint64_t /*bytes_ahead*/) {}
 
   void NoteReached();
   void NoteUnreached();

@@ -7,15 +7,20 @@
 
 namespace sluice::transfer {
 
-// Stores the job's bytes, and notes in `commit` what they were and which nodes have them.
+// Notes in `commit` what the bytes were and which nodes have them.
+inline void NoteStored(wire::Commit& commit, StoredPut stored) {
+  commit.contents = stored.digest;
+  commit.placement = core::Pack(stored.placement);
+  commit.receipts = std::move(stored.receipts);
+}
+
+// Stores the job's bytes, and does that.
 inline io::Coroutine<Status> StoreFor(wire::Commit& commit, DataPath& path, PutJob job) {
   io::Signal<Result<StoredPut>> done;
   const auto transfer = path.Put(std::move(job), done.Setter());
   Result<StoredPut> stored = co_await done;
   if (!stored) co_return Fail(std::move(stored.error()));
-  commit.contents = stored->digest;
-  commit.placement = core::Pack(stored->placement);
-  commit.receipts = std::move(stored->receipts);
+  NoteStored(commit, *std::move(stored));
   co_return Status();
 }
 

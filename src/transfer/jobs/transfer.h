@@ -33,6 +33,7 @@ class Transfer {
   virtual ~Transfer() = default;
 };
 
+class Combiner;
 struct Converted;
 struct EncodedPut;
 class PackedCopy;
@@ -91,9 +92,12 @@ struct PutJob {
   std::shared_ptr<const PartialPut> resumes{};
   // Gets one copy of a mirrored put, if it is well.
   NodeId first_choice = kNoNode;
-  bool narrow = false;       // Its stripes are as narrow as the ledger's reservation allows.
-  bool cut_finely = false;   // However small it is, it takes as little memory as it can.
-  bool use_shunned = false;  // It may not fit without the nodes that are slow.
+  bool narrow = false;           // Its stripes are as narrow as the ledger's reservation allows.
+  bool cut_finely = false;       // However small it is, it takes as little memory as it can.
+  bool use_shunned = false;      // It may not fit without the nodes that are slow.
+  bool goes_first = false;       // It takes up one whose turn in the host's queue had come.
+  bool near_home = false;        // However large it is, it goes where small puts of its home do.
+  Combiner* combiner = nullptr;  // Outlives the transfer. Only for a put that one thread stores.
 
   [[nodiscard]] std::uint64_t bytes() const;
 };

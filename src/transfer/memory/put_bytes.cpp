@@ -15,7 +15,7 @@ Fragment::Fragment(ByteView contents, std::shared_ptr<const void> holder)
   WriteChecksums(bytes, {sums.data(), sums.size()});
 }
 
-Digest Fragment::DigestAt(std::uint64_t offset) const {
+Digest DigestOfBlocks(ByteView sums, std::uint64_t offset) {
   Digest digest;
   for (std::size_t at = 0; at < sums.size(); at += sizeof(Checksum), offset += kBlockBytes) {
     std::array<std::uint64_t, 2> placed_sum{offset};
@@ -26,7 +26,7 @@ Digest Fragment::DigestAt(std::uint64_t offset) const {
 }
 
 PutBytes::PutBytes(std::span<const PutJob::Part> parts, GrowingScratch& pool)
-    : parts_(parts), pool_(pool) {
+    : parts_(parts), pool_(&pool) {
   ends_.reserve(parts.size());
   for (const PutJob::Part& part : parts) ends_.push_back(size() + part.pattern.bytes());
 }
@@ -49,7 +49,7 @@ SharedFragment PutBytes::Cut(std::uint64_t offset, std::size_t length) const {
 }
 
 SharedFragment PutBytes::Copy(std::uint64_t offset, std::size_t length) const {
-  Scratch scratch = pool_.Take(length);
+  Scratch scratch = pool_->Take(length);
   Gather(offset, scratch.bytes);
   return std::make_shared<Fragment>(scratch.bytes, std::move(scratch.owner));
 }

@@ -14,12 +14,17 @@ namespace sluice::transfer {
 // Room for the checksums of a fragment of the usual size, without an allocation.
 using Checksums = boost::container::small_vector<std::byte, ChecksumBytes(256 * kKiB)>;
 
+// The share of a put's digest that the blocks with these checksums have, from `offset` on.
+[[nodiscard]] Digest DigestOfBlocks(ByteView sums, std::uint64_t offset);
+
 struct Fragment {
   // Without a holder, the contents are in the caller's memory.
   explicit Fragment(ByteView contents, std::shared_ptr<const void> holder = {});
   [[nodiscard]] ByteView checksums() const { return {sums.data(), sums.size()}; }
   // Its share of the digest of a put in which it starts at `offset`, a whole number of blocks.
-  [[nodiscard]] Digest DigestAt(std::uint64_t offset) const;
+  [[nodiscard]] Digest DigestAt(std::uint64_t offset) const {
+    return DigestOfBlocks(checksums(), offset);
+  }
 
   ByteView bytes;
   std::shared_ptr<const void> scratch;
@@ -56,7 +61,7 @@ class PutBytes {
  private:
   std::span<const PutJob::Part> parts_;
   std::vector<std::uint64_t> ends_;
-  GrowingScratch& pool_;
+  GrowingScratch* pool_;
 };
 
 // A put's digest combines those of its fragments, in any order, and so does not depend on how it

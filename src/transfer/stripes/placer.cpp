@@ -185,12 +185,13 @@ Placer::Route Placer::ArcFor(const PutJob& job, const Striping& striping) const 
   const std::size_t home = PlaceOf(job.home, ring_.size());
   const bool huge = striping.bytes >= kHugeBytesPerNode * ring_.size();
   const std::size_t size = huge ? ring_.size() : StickyArcSize(Heavy(striping));
-  const bool shuffled = Heavy(striping) && ring_.size() > kSmallRing;
+  const bool scatters = Heavy(striping) && !job.near_home;
+  const bool shuffled = scatters && ring_.size() > kSmallRing;
   if (size == ring_.size()) return {home, size, 0, shuffled};
   // Each part is a share of the ring, so when a node leaves it no arc moves far. Otherwise every
   // rank would need new connections in that one step.
   const std::size_t scatter =
-      Heavy(striping) ? PlaceOf(scatter_, std::min(kMostScatter, ring_.size())) : 0;
+      scatters ? PlaceOf(scatter_, std::min(kMostScatter, ring_.size())) : 0;
   return {home + scatter + PlaceOf(drift_, ring_.size()), size, 0, shuffled};
 }
 

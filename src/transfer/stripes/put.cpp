@@ -4,6 +4,7 @@
 #include <map>
 
 #include "io/shortage.h"
+#include "transfer/jobs/combiner.h"
 #include "transfer/jobs/partial_put.h"
 #include "transfer/links/roll_call.h"
 #include "transfer/stripes/encoder.h"
@@ -36,6 +37,8 @@ class PutTransfer final : public Job, public DivisiblePut {
         bytes_(job_.parts, context.scratch),
         done_(std::move(done)) {
     if (job_.resumes && job_.resumes->sent == 0) job_.resumes.reset();
+    if (job_.goes_first) GoFirst();
+    if (job_.combiner != nullptr && job_.combiner->ExpectsCompany()) Gather();
   }
   ~PutTransfer() override {
     bool kept = false;
@@ -101,7 +104,40 @@ class PutTransfer final : public Job, public DivisiblePut {
     }
   }
 
+  void OnHeld(std::uint64_t bytes_ahead) override {
+    // To carry or be carried counts as moving, and so would put a failing put's timeout off.
+    if (job_.combiner != nullptr && !AmongFailures() && job_.combiner->OnHeld(bytes_ahead)) Lead();
+  }
+
+  // A budget too large for one thread has several carriers at work. One that stops wastes what it
+  // has sent, so it takes about what the host moves in a tenth of a second. Early in a step, only
+  // the budget shows that.
+  [[nodiscard]] Combiner::Capacity CapacityToCarry() const {
+    constexpr std::uint64_t kBudgetsInLoad = 4;
+    const double moved = std::min(HostBytesIn(100ms), static_cast<double>(kMostBudgetBytes));
+    return {std::max<std::uint64_t>(StepBytes() / (2 * kFirstBudgetBytes), 1),
+            std::max(kBudgetsInLoad * StepBytes(), static_cast<std::uint64_t>(moved))};
+  }
+
+  void TakeTurn(Combiner& combiner) {
+    auto [is_wanted, parts] = combiner.OnTurn(CapacityToCarry());
+    if (!is_wanted) {
+      Expect(0);
+      return Sleep();
+    }
+    if (parts.empty()) return;
+    GoFirst();
+    job_.parts = std::move(parts);
+    job_.encoded = nullptr;
+    job_.on_cut_short = nullptr;
+    job_.near_home = true;
+    bytes_ = PutBytes(job_.parts, context_.scratch);
+    Expect(BytesToSend(context_, job_));
+    Prepare();
+  }
+
   void Step() override {
+    if (job_.combiner != nullptr) return TakeTurn(*std::exchange(job_.combiner, nullptr));
     if (job_.resumes) return Retrace();
     if (!try_) return Begin();
     if (try_->next_fragment < try_->end_fragment) return SendNext();

@@ -461,6 +461,17 @@ TEST_F(ManyVariables, ACopyOfABatchAddsNothingThatTheFirstLeftOut) {
   EXPECT_EQ(staged.contents.CountPuts(), 2);
 }
 
+// Its bytes would stay in the stripes, beside those that it brings when it comes again.
+TEST_F(ManyVariables, ABatchAddsNothingIfOneOfItsPutsLacksItsLayout) {
+  const core::StagedStep& staged = Declare(0);
+  const std::vector<Call> calls{Calls(0, 0, 1).front(), Calls(1, 0, 1).front()};
+  core::CommitBatch batch = site_.Together(0, calls);
+  batch.members.back().layout.value().body.reset();
+  EXPECT_EQ(Send(batch, 2), std::vector({kAgain, kAgain}));
+  EXPECT_EQ(staged.contents.stored_bytes, 0U);
+  EXPECT_EQ(Put(0, calls), All(2));
+}
+
 TEST_F(ManyVariables, AMalformedSeriesChangesNothing) {
   const core::StagedStep& staged = Declare(0);
   const std::vector<std::function<void(core::Member&)>> flaws{

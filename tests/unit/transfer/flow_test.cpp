@@ -304,6 +304,28 @@ TEST(Flow, AWaitBehindNeighboursThatFailIsNoProgress) {
   EXPECT_LE(job.errand->moved_at(), first_failure);
 }
 
+TEST(Flow, RanksThatStopWhileTheyDozeHoldTheOthersUpOnceAndBriefly) {
+  for (Duration stop_at = 100ms; stop_at < 200ms; stop_at += 15ms) {
+    Host host;
+    const Bytes bytes = host.rig.RandomBytes(512 * kKiB);
+    for (int rank = 0; rank < 128; ++rank) host.Put(bytes);
+    host.rig.world().RunFor(stop_at);
+    for (int rank = 0; rank < 112; ++rank) host.ranks[rank].client.process.Pause();
+    EXPECT_LT(host.Await(host.ranks.back()), stop_at + 250ms + TimeFor(8 * kMiB));
+  }
+}
+
+TEST(Flow, ARankThatOnlyWaitsForACoreKeepsItsPlaceForAWhile) {
+  Host host;
+  const Bytes bytes = host.rig.RandomBytes(4 * kMiB);
+  for (int rank = 0; rank < 8; ++rank) host.Put(bytes);
+  host.rig.world().RunFor(1ms);
+  for (int rank = 0; rank < 7; ++rank) host.ranks[rank].client.process.Starve();
+  const Duration took = host.Await(host.ranks.back());
+  EXPECT_GT(took, 500ms);
+  EXPECT_LT(took, 1300ms);
+}
+
 TEST(Flow, RanksThatFindNoSeatWaitTheirTurn) {
   Host host;
   const Bytes bytes = host.rig.RandomBytes(256 * kKiB);
