@@ -2,14 +2,17 @@
 
 **Found by** a model, testing release 0.6.0.
 
-**How it showed.** Restarted ranks that add thousands of arrays in another order stop all streams for many seconds.
+**How it showed.** Restarted ranks that added thousands of arrays in another order stopped all streams for many seconds.
 
-**Cause.** `BatchJudge::TakeSeries` in src/core/rules/batch_rules.cpp halves a series down to single puts, and for each part `FindInSeries`
-(src/core/steps/series.cpp) opens and sorts the whole held series. That is quadratic within one entry of the log, if the arrays' boxes differ.
+**Cause.** A repeated series whose puts may differ in their outcomes is halved, down to single puts. Each part opened and sorted the whole held series.
+That is quadratic within one entry of the log.
 
-**Fix.** **Open.** The rule that its finder proposes: judge a repeated series in one pass over it and the held ones, or bound the work of an entry.
-Nothing was tried.
+**Fix.** A batch keeps the held series that it last found open (`SeriesFinder`), and finds each part in it by bisection.
 
-**Test.** `test_reordered_repeat_freezes_every_node`, which is expected to fail.
+The first try kept only the opened series, and the test still failed. A profile showed the search that came before, in the tiling: boxes of different
+lengths all meet there, so it too read every run of the series. A part that begins in the open series now skips that search. So does the check by
+which an unfinished step leaves new puts out, which the found test did not reach.
 
-**Cost.** None.
+**Test.** `test_reordered_repeat_freezes_every_node`, for a complete step and an unfinished one.
+
+**Cost.** None. A put that is repeated alone still opens its series.

@@ -12,16 +12,20 @@
 namespace sluice::core {
 namespace {
 
+bool BeginsOnPut(const StagedStep& staged, const Boxes& boxes, const SeriesFinder& finder) {
+  return finder.HasMetStartOf(boxes) || StartsOnPut(staged, boxes);
+}
+
 // Whether the step has a put in its place. It is then a repeat or is refused, and adds nothing.
 bool IsTaken(const State& state, const StagedStep& staged, Rank rank,
-             const std::optional<Named<PackedLayout>>& layout) {
+             const std::optional<Named<PackedLayout>>& layout, const SeriesFinder& finder = {}) {
   if (!layout) return false;
   if (FindInListed(staged, rank, layout->digest)) return true;
   if (const auto tile = staged.tiles().Find(layout->digest))
     return staged.PutAt(tile->slot).has_value();
   if (!layout->body) return false;
   const std::optional<Boxes> boxes = OpenLayout(state, PackedLayout(*layout->body));
-  return boxes && StartsOnPut(staged, *boxes);
+  return boxes && BeginsOnPut(staged, *boxes, finder);
 }
 
 // Stripes stay whole until their step is freed. So those with a repeat in them must not be kept, or
@@ -71,8 +75,9 @@ class BatchJudge {
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
     if (member.series.empty()) {
       if (const StagedStep* staged = Sifted()) {
-        const bool adds_bytes = commit_.layout && !IsTaken(context_.state, *staged,
-                                                           commit_.participant, commit_.layout);
+        const bool adds_bytes =
+            commit_.layout &&
+            !IsTaken(context_.state, *staged, commit_.participant, commit_.layout, finder_);
         const bool overtakes =
             (commit_.seal || !commit_.layout) && left_.contains(commit_.participant);
         if (adds_bytes || overtakes) return LeaveOut(1);
@@ -119,6 +124,7 @@ class BatchJudge {
 
   Verdict Try(Batched batched) {
     batched.part.follows = recorded_;
+    batched.finder = &finder_;
     Status status = Apply(context_, commit_, &batched);
     const bool asks = context_.needs_body || context_.to_check;
     context_.needs_body = false;
@@ -166,7 +172,8 @@ class BatchJudge {
   // One whose puts may differ in their outcomes is halved, so those that agree stay together.
   void TakeSeries(const Boxes& boxes, const BatchedPart& part) {
     if (IsHeldBack()) return Note({.accepted = false}, part.puts());
-    if (const StagedStep* staged = Sifted(); staged != nullptr && !StartsOnPut(*staged, boxes))
+    if (const StagedStep* staged = Sifted();
+        staged != nullptr && !BeginsOnPut(*staged, boxes, finder_))
       return LeaveOut(part.puts());
     commit_.layout = {DigestOf(boxes.outline)};
     Verdict whole = Try({part, &boxes});
@@ -184,6 +191,7 @@ class BatchJudge {
   StreamContext& context_;
   bool sifts_;
   Commit commit_;  // Of the put whose turn it is.
+  SeriesFinder finder_;
   bool recorded_ = false;
   std::uint32_t next_ = 0;
   boost::container::flat_set<Rank> failed_;  // Their later puts are held back.

@@ -337,7 +337,8 @@ std::optional<HeldPut> FindHeld(StreamContext& context, const StagedStep& staged
   if (batches.series.empty()) return std::nullopt;
   context.needs_body = !OpenCut(context.state, staged, commit, batched, cut);
   if (!cut.boxes || CountArrays(*cut.boxes) != puts) return std::nullopt;
-  return FindInSeries(staged, *cut.boxes);
+  SeriesFinder alone;
+  return (batched != nullptr ? *batched->finder : alone).Find(staged, *cut.boxes);
 }
 
 // Whether the step already holds this very put. An error if it holds another in its place.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/rules/rules.h"
+#include "core/steps/series.h"
 
 namespace sluice::core {
 
@@ -11,6 +12,7 @@ struct Batched {
   const Boxes* boxes = nullptr;  // Its layout, if that has been opened. A series' always has.
   // Set once it is known to add to the step. Whatever refuses a series then would refuse its puts.
   bool adds = false;
+  SeriesFinder* finder = nullptr;  // The batch's.
 };
 
 // A series is accepted whole, or else nothing happens. `context.needs_body` is also set if the put

@@ -97,8 +97,9 @@ bool StartsOnPut(const StagedStep& staged, const Boxes& boxes) {
   Comparison comparison{staged, staged.tiles()};
   for (const Cutting& cutting : boxes.cuttings) {
     if (cutting.BoxAt(0).start.size() < staged.tiles().axes()) comparison.Compare(cutting, 0);
+    if (comparison.clash) return true;
   }
-  return comparison.clash.has_value();
+  return false;
 }
 
 Error Conflict(const StagedStep& staged, Rank participant, std::string_view what) {

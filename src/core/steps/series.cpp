@@ -137,8 +137,34 @@ std::vector<std::uint64_t> LayoutsOf(const StagedStep& staged, Rank rank) {
   return layouts;
 }
 
-std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes) {
+struct SeriesFinder::Opened {
+  Opened(std::uint32_t place, Boxes series)
+      : put(place), boxes(std::move(series)), arrays(ArraysOf(boxes)) {}
+
+  [[nodiscard]] std::optional<HeldPut> Find(std::span<const CutArray> sought) const {
+    const auto first = std::ranges::lower_bound(arrays, sought.front().array, {}, &CutArray::array);
+    const auto ends = std::mismatch(sought.begin(), sought.end(), first, arrays.end(), AreCutAlike);
+    if (ends.first != sought.end()) return std::nullopt;
+    return HeldPut{put, static_cast<std::uint32_t>(first - arrays.begin())};
+  }
+
+  std::uint32_t put;
+  Boxes boxes;
+  std::vector<CutArray> arrays;
+};
+
+bool SeriesFinder::HasMetStartOf(const Boxes& boxes) const {
+  if (!opened_ || boxes.cuttings.empty()) return false;
+  const Cutting& cutting = boxes.cuttings.front();
+  const CutArray first{cutting.first_array(), cutting.part.runs.front().element_bytes, &cutting};
+  return opened_->Find({&first, 1}).has_value();
+}
+
+std::optional<HeldPut> SeriesFinder::Find(const StagedStep& staged, const Boxes& boxes) {
   if (boxes.listing) return std::nullopt;
+  // Puts do not overlap, so no other has that one's boxes.
+  if (HasMetStartOf(boxes)) return opened_->Find(ArraysOf(boxes));
+
   const Cutting& cutting = boxes.cuttings.front();
   const Box box = cutting.BoxAt(0);
   if (box.start.size() >= staged.tiles().axes()) return std::nullopt;
@@ -147,12 +173,8 @@ std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes
       cutting.first_array(), cutting.first_array() + 1, box,
       [&](Tiling::Slot slot, const Patch& /*patch*/) { put = staged.PutAt(slot); });
   if (!put || staged.contents.batches.FindSeries(*put) == nullptr) return std::nullopt;
-
-  const Boxes series = staged.tiles().BoxesAt(staged.contents.puts[*put].slot);
-  const std::vector<CutArray> held = ArraysOf(series);
-  const auto found = std::ranges::search(held, ArraysOf(boxes), AreCutAlike);
-  if (found.empty()) return std::nullopt;
-  return HeldPut{*put, static_cast<std::uint32_t>(found.begin() - held.begin())};
+  opened_ = std::make_shared<Opened>(*put, staged.tiles().BoxesAt(staged.contents.puts[*put].slot));
+  return opened_->Find(ArraysOf(boxes));
 }
 
 bool HasContents(const StagedStep& staged, const HeldPut& held, std::uint64_t first,

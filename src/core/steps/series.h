@@ -4,6 +4,7 @@
 // boxes.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -23,8 +24,19 @@ struct HeldPut {
   std::uint32_t member = 0;  // and the first one's in the series that is there.
 };
 
-// The puts of one of the step's series that have these boxes, an array each.
-[[nodiscard]] std::optional<HeldPut> FindInSeries(const StagedStep& staged, const Boxes& boxes);
+// Searches one step's series. It keeps open the one that it last found, so each further search in
+// that takes time only by the size of what is sought.
+class SeriesFinder {
+ public:
+  // The puts of one of them that have these boxes, an array each.
+  [[nodiscard]] std::optional<HeldPut> Find(const StagedStep& staged, const Boxes& boxes);
+  // Whether the open one has the first of those puts.
+  [[nodiscard]] bool HasMetStartOf(const Boxes& boxes) const;
+
+ private:
+  struct Opened;
+  std::shared_ptr<const Opened> opened_;
+};
 
 // The put that has this layout when alone, in one of the rank's series against an index list.
 [[nodiscard]] std::optional<HeldPut> FindInListed(const StagedStep& staged, Rank rank,

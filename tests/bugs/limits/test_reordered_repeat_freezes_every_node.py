@@ -1,30 +1,26 @@
-"""Restarted ranks that add thousands of arrays in another order stop all streams for many seconds.
-
-Cause: `BatchJudge::TakeSeries` in src/core/rules/batch_rules.cpp halves a series down to single
-puts, and for each part `FindInSeries` (src/core/steps/series.cpp) opens and sorts the whole held
-series. That is quadratic within one entry of the log, if the arrays' boxes differ.
-
-Rule: judge a repeated series in one pass over it and the held ones, or bound the work of an entry.
-"""
+"""Restarted ranks that add thousands of arrays in another order do not hold the nodes up."""
 
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import sluice
-from lab import Lab, declaration, error_of, expect, filled, open_bug
+from lab import Lab, expect
+from lab.deep_backlogs import control_seconds
 
 RANKS = 6
 LENGTHS = {f"station{number}": 1 + number % 97 for number in range(6000)}
 
 
-@open_bug("reordered_repeat_freezes_every_node")
-def test_reordered_repeat_freezes_every_node(lab: Lab, trigger: bool) -> None:
-    cluster = lab.up("--memory", "256MiB")
-    arrays = [sluice.Array(name, "float32", (RANKS, length)) for name, length in LENGTHS.items()]
-    layout = sluice.Declaration(arrays, participants=RANKS, consumers={"g": 1})
+@pytest.mark.parametrize("absent", [0, 1], ids=["complete", "unfinished"])
+def test_reordered_repeat_freezes_every_node(lab: Lab, trigger: bool, absent: int) -> None:
+    cluster = lab.nodes(3, "--memory", "256MiB")
+    cluster.start_all()
+    ranks = RANKS + absent
+    arrays = [sluice.Array(name, "float32", (ranks, length)) for name, length in LENGTHS.items()]
+    layout = sluice.Declaration(arrays, participants=ranks, consumers={"g": 1}, fill_timeout=600)
 
     def write(rank: int, shuffles: bool) -> None:
         names = random.Random(rank).sample(list(LENGTHS), len(LENGTHS)) if shuffles else LENGTHS
@@ -36,15 +32,10 @@ def test_reordered_repeat_freezes_every_node(lab: Lab, trigger: bool) -> None:
 
     for rank in range(RANKS):
         write(rank, shuffles=False)
-    client = cluster.connect()
-    other, reader = client.writer("other"), client.reader("other", "g")
+    before = control_seconds(cluster, 2)
     with ThreadPoolExecutor(RANKS) as pool:
-        repeats = [pool.submit(write, rank, trigger) for rank in range(RANKS)]
-        step, longest = 0, 0.0
-        while not all(repeat.done() for repeat in repeats):
-            began = time.monotonic()
-            assert error_of(lambda: other.put(step, filled(10), declaration(10))) is None  # noqa: B023
-            reader.next().release()
-            step, longest = step + 1, max(longest, time.monotonic() - began)
-    print([repeat.exception() for repeat in repeats])
-    expect(longest < 1.5, f"another stream's step of 10 bytes took {longest:.1f} s")
+        for repeat in [pool.submit(write, rank, trigger) for rank in range(RANKS)]:
+            repeat.result()
+    spent = control_seconds(cluster, 2) - before
+    print(f"{spent:.2f} s")
+    expect(spent < 1.5, f"the repeats took {spent:.1f} s of a node's control thread")
