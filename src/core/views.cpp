@@ -122,6 +122,7 @@ ClusterStatus StatusOf(const State& state) {
   status.ledger_full = WhyLedgerIsFull(state);
   status.quotas = StatusOfQuotas(state);
   Waits waits(state);
+  status.buffers.reserve(state.steps.size());
   for (const auto& [name, stream] : state.streams) {
     if (stream.Unknown()) continue;
     status.streams.push_back(

@@ -73,13 +73,18 @@ Declaration ReadHead(codec::Reader& in, const Declaration& bare) {
 
 Bytes EncodeCatalog(const StagedStep& staged) {
   EncodedCatalog catalog{.puts = staged.contents.puts, .placements = staged.contents.placements};
+  const bool may_use_lists = !catalog.puts.empty() && !staged.tiles().Lists().empty();
+  catalog.outlines.reserve(catalog.puts.size());
   for (Put& put : catalog.puts) {
-    Boxes boxes = staged.tiles().BoxesAt(std::exchange(put.slot, catalog.outlines.size()));
-    for (const Cutting& cutting : boxes.cuttings) {
+    const Tiling::Slot slot = std::exchange(put.slot, catalog.outlines.size());
+    const ByteView outline = staged.tiles().OutlineAt(slot);
+    catalog.outlines.emplace_back(outline.begin(), outline.end());
+    if (!may_use_lists) continue;
+    for (const Boxes boxes = staged.tiles().BoxesAt(slot);
+         const Cutting& cutting : boxes.cuttings) {
       if (cutting.part.list)
         catalog.box_lists.try_emplace(*cutting.part.list, cutting.list->packed);
     }
-    catalog.outlines.push_back(std::move(boxes.outline));
   }
   Bytes encoded = EncodeHead(staged.declaration());
   codec::Writer(encoded).Write(catalog);

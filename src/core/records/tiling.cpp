@@ -47,9 +47,9 @@ std::optional<Tiling::Tile> Tiling::Find(const Digest& layout) const {
   const std::optional<Slot> slot =
       by_digest_.Find(layout.low, [&](Slot other) { return DigestAt(other) == layout; });
   if (!slot) return std::nullopt;
-  const std::optional<Patch> listing = ListingAt(*slot);
-  return Tile{*slot, layouts_[*slot].bytes, MetadataAt(*slot),
-              listing ? ListingOf(*listing).value().table_bytes : 0};
+  const Entry& entry = layouts_[*slot];
+  return Tile{*slot, entry.bytes, entry.metadata_bytes,
+              entry.table_bytes < kLongTable ? entry.table_bytes : BoxesAt(*slot).table_bytes()};
 }
 
 ByteView Tiling::OutlineAt(Slot slot) const {
@@ -63,7 +63,7 @@ Boxes Tiling::BoxesAt(Slot slot) const {
 }
 
 std::optional<Patch> Tiling::ListingAt(Slot slot) const {
-  if (!layouts_[slot].has_listing) return std::nullopt;
+  if (layouts_[slot].has_listing == 0) return std::nullopt;
   std::optional<Patch> listing;
   for (ByteView rest = OutlineAt(slot); !rest.empty();) listing = TakePart(rest).value().listing;
   return listing;
@@ -113,8 +113,11 @@ Tiling::Slot Tiling::Index(const Boxes& boxes, std::uint64_t start) {
     metadata_bytes += MetadataOf(*list);
   }
   const auto slot = static_cast<Slot>(layouts_.size());
-  PushBack(layouts_, {DigestOf(boxes.outline), boxes.bytes, start,
-                      static_cast<std::uint32_t>(metadata_bytes), boxes.listing.has_value()});
+  const auto table_bytes =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(boxes.table_bytes(), kLongTable));
+  PushBack(layouts_,
+           {DigestOf(boxes.outline), boxes.bytes, start, static_cast<std::uint32_t>(metadata_bytes),
+            boxes.listing ? 1U : 0U, table_bytes});
   by_digest_.Add([this](Slot other) { return DigestAt(other).low; });
   for (const Cutting& cutting : boxes.cuttings) {
     if (cutting.list) {

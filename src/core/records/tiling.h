@@ -54,12 +54,13 @@ class Tiling {
   [[nodiscard]] std::optional<Slot> PrefetchTile(const Digest& layout) const {
     return by_digest_.Find(layout.low, [this](Slot slot) {
       StartLoading(&layouts_[slot]);
-      StartLoading(&layouts_[slot].has_listing);
+      StartLoading(&layouts_[slot].metadata_bytes);
       return true;
     });
   }
   [[nodiscard]] const Digest& DigestAt(Slot slot) const { return layouts_[slot].digest; }
   [[nodiscard]] std::uint64_t MetadataAt(Slot slot) const { return layouts_[slot].metadata_bytes; }
+  [[nodiscard]] ByteView OutlineAt(Slot slot) const;
   [[nodiscard]] Boxes BoxesAt(Slot slot) const;
   [[nodiscard]] std::optional<Patch> ListingAt(Slot slot) const;
   [[nodiscard]] std::vector<Digest> Lists() const;
@@ -82,12 +83,15 @@ class Tiling {
   [[nodiscard]] std::size_t indexed_boxes() const { return indexed_.size(); }
 
  private:
+  static constexpr std::uint32_t kLongTable = (1U << 31U) - 1;
+
   struct Entry {
     Digest digest;
     std::uint64_t bytes = 0;
     std::uint64_t start = 0;  // In the outlines.
     std::uint32_t metadata_bytes = 0;
-    bool has_listing = false;
+    std::uint32_t has_listing : 1 = 0;
+    std::uint32_t table_bytes : 31 = 0;  // Of that. At kLongTable, only the outline says.
   };
   // A part of a layout, or else one box of a list that is indexed for some parts.
   struct Indexed {
@@ -112,7 +116,6 @@ class Tiling {
 
   void VisitIndexed(Indexed found, std::uint32_t first, std::uint32_t end, Opened& opened,
                     const Visit& visit) const;
-  [[nodiscard]] ByteView OutlineAt(Slot slot) const;
   [[nodiscard]] Cutting CuttingAt(Slot slot, std::uint32_t at) const;
   Slot Index(const Boxes& boxes, std::uint64_t start);
   void IndexUse(const Cutting& cutting, Slot slot);
