@@ -135,6 +135,7 @@ void EpollLoop::RunOnce(Duration limit) {
   SendNow();
   Poll(limit);
   ServeSockets();
+  ServeThoseThatGiveWay();
   RunTimers();
   RunTasks();
   SendNow();
@@ -156,7 +157,22 @@ void EpollLoop::Unwatch(const Descriptor& socket) {
 }
 
 void EpollLoop::ServeAgain(Watcher& watcher) {
-  if (!watcher.to_serve_.is_linked()) to_serve_.push_back(watcher);
+  if (watcher.to_serve_.is_linked()) return;
+  if (!watcher.gives_way_) return to_serve_.push_back(watcher);
+  watcher.waits_since_ = Now();
+  to_serve_last_.push_back(watcher);
+}
+
+void EpollLoop::ServeLast(Watcher& watcher) {
+  shares_turns_ = true;
+  if (std::exchange(watcher.gives_way_, true) || !watcher.to_serve_.is_linked()) return;
+  watcher.to_serve_.unlink();
+  ServeAgain(watcher);
+}
+
+Duration EpollLoop::WaitOf(const Watcher& watcher) const {
+  const bool waits = watcher.gives_way_ && watcher.to_serve_.is_linked();
+  return waits ? Now() - watcher.waits_since_ : Duration();
 }
 
 void EpollLoop::FlushSoon(Watcher& watcher) {
@@ -166,11 +182,21 @@ void EpollLoop::FlushSoon(Watcher& watcher) {
 // Only takes notes: a callback could destroy a watcher that is further on in the same batch.
 void EpollLoop::Poll(Duration limit) {
   limit = std::min(limit, UntilUrgentTimer());
-  const bool sleep = limit > 0s && to_serve_.empty() && mailbox_->AllowSleep();
+  const bool idle = to_serve_.empty() && to_serve_last_.empty();
+  const bool sleep = limit > 0s && idle && mailbox_->AllowSleep();
   std::array<epoll_event, kEventsPerTurn> events;  // NOLINT(*-member-init): the kernel fills it
-  const int count = sleep ? Await(events, std::min(limit, kLongestSleep)) : Collect(events, 0s);
+  int count = sleep ? Await(events, std::min(limit, kLongestSleep)) : Collect(events, 0s);
   if (sleep) mailbox_->NoteAwake();
-  for (const epoll_event& event : std::span(events).first(count)) {
+  NoteEvents(std::span(events).first(count));
+  // Those that go first may be behind thousands that give way.
+  while (shares_turns_ && count == kEventsPerTurn) {
+    count = Collect(events, 0s);
+    NoteEvents(std::span(events).first(count));
+  }
+}
+
+void EpollLoop::NoteEvents(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
     if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {
       watcher->events_ |= event.events;
       ServeAgain(*watcher);
@@ -209,8 +235,22 @@ void EpollLoop::ServeSockets() {
   while (!due.empty() && !Shortage::HasStruckThisThread()) {
     Watcher& watcher = due.front();
     due.pop_front();
+    if (shares_turns_) slice_ends_at_ = Now() + kTimeSlice;
     watcher.Serve(std::exchange(watcher.events_, 0));
   }
+}
+
+void EpollLoop::ServeThoseThatGiveWay() {
+  if (to_serve_last_.empty()) return;
+  decltype(to_serve_last_) due;
+  due.swap(to_serve_last_);
+  slice_ends_at_ = Now() + kTimeSlice;
+  do {
+    Watcher& watcher = due.front();
+    due.pop_front();
+    watcher.Serve(std::exchange(watcher.events_, 0));
+  } while (!due.empty() && !IsSliceOver());
+  to_serve_last_.splice(to_serve_last_.begin(), due);
 }
 
 void EpollLoop::RunTimers() {

@@ -32,6 +32,7 @@ class Watcher {
 
  protected:
   ~Watcher() = default;
+  [[nodiscard]] bool gives_way() const { return gives_way_; }
 
  private:
   friend class EpollLoop;
@@ -41,6 +42,8 @@ class Watcher {
   Hook to_serve_;
   Hook to_flush_;
   std::uint32_t events_ = 0;
+  bool gives_way_ = false;
+  Instant waits_since_;  // If it gives way, and is to be served.
 };
 
 // Tasks on their way to a loop. Other threads may share it, and outlive the loop.
@@ -92,6 +95,11 @@ class EpollLoop final : public EventLoop {
   void Unwatch(const Descriptor& socket);
   // In the next turn, after the others have had theirs.
   void ServeAgain(Watcher& watcher);
+  // These two are as Channel::GiveWay and Channel::WaitForShare.
+  void ServeLast(Watcher& watcher);
+  [[nodiscard]] Duration WaitOf(const Watcher& watcher) const;
+  // Whether the watcher being served should leave the rest for later. Only once some give way.
+  [[nodiscard]] bool IsSliceOver() const { return shares_turns_ && Now() >= slice_ends_at_; }
   // Before the loop next sleeps or returns.
   void FlushSoon(Watcher& watcher);
   void NoteLargeBody() { last_large_body_ = Now(); }
@@ -123,7 +131,9 @@ class EpollLoop final : public EventLoop {
   // Both return how many events have come.
   int Await(std::span<epoll_event> events, Duration limit);
   int Collect(std::span<epoll_event> events, Duration limit);
+  void NoteEvents(std::span<const epoll_event> events);
   void ServeSockets();
+  void ServeThoseThatGiveWay();
   void RunTimers();
   void RunTasks();
   void ShareOut(std::vector<std::shared_ptr<Errand>> errands);
@@ -133,6 +143,9 @@ class EpollLoop final : public EventLoop {
   const MappedFile* lender_ = nullptr;
   Pipe pipe_;
   Queue<&Watcher::to_serve_> to_serve_;
+  Queue<&Watcher::to_serve_> to_serve_last_;
+  bool shares_turns_ = false;
+  Instant slice_ends_at_;
   Queue<&Watcher::to_flush_> to_flush_;
   std::multimap<Instant, Timer> timers_;
   std::vector<Task> running_;

@@ -14,6 +14,9 @@
 
 namespace sluice::io {
 
+// Work that has no bound stops after this long, and goes on in the loop's next turn.
+inline constexpr Duration kTimeSlice = 4ms;
+
 // A message: a head, which is copied, and a body of payload, which never is.
 struct Frame {
   Bytes head;
@@ -61,6 +64,11 @@ class Channel {
   // For one whose users watch it themselves whenever they wait for it. While it is idle, the kernel
   // then probes its peer every few minutes, and not every few seconds.
   virtual void ProbeRarely() {}
+  // From now on it is read after the loop's other channels. All that give way share about
+  // kTimeSlice of each turn, so no number of them holds the others up, or the timers.
+  virtual void GiveWay() {}
+  // How long what has arrived on such a channel has been waiting for its share.
+  [[nodiscard]] virtual Duration WaitForShare() const { return {}; }
   [[nodiscard]] virtual std::size_t UnsentBytes() const = 0;
   // Those, and the sent ones that the peer's machine has yet to acknowledge. It asks the kernel.
   [[nodiscard]] virtual std::size_t UndeliveredBytes() const { return UnsentBytes(); }

@@ -262,8 +262,12 @@ void TcpChannel::Receive(const Alive& alive) {
       if (peer_done_) Abandon("the peer closed the connection");
       return;
     }
-    if (received_bytes_ - start >= kBytesPerTurn) return loop_.ServeAgain(*this);
-    std::size_t lookahead = received_bytes_ == start ? kFirstLookahead : loop_.scratch().size();
+    const std::uint64_t taken = received_bytes_ - start;
+    if (taken >= kBytesPerTurn || (taken > 0 && loop_.IsSliceOver()))
+      return loop_.ServeAgain(*this);
+    // All that is read is handled, however long that takes.
+    const bool sips = taken == 0 || (gives_way() && long_head_ == LongHead::kNone);
+    std::size_t lookahead = sips ? kFirstLookahead : loop_.scratch().size();
     if (large_body_) lookahead = kLookaheadAfterLargeBody;
     if (!ReadOnce(lookahead, alive)) return;
   }

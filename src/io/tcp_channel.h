@@ -21,6 +21,8 @@ class TcpChannel : public Channel, private Watcher {
   void Limit(std::size_t head_bytes, std::size_t body_bytes) override;
   void Resume() override;
   void ProbeRarely() override;
+  void GiveWay() override { loop_.ServeLast(*this); }
+  [[nodiscard]] Duration WaitForShare() const override { return loop_.WaitOf(*this); }
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] std::size_t UndeliveredBytes() const override;
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override;

@@ -133,6 +133,8 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   }
 
   void Resume() override { inner_->Resume(); }
+  void GiveWay() override { inner_->GiveWay(); }
+  [[nodiscard]] Duration WaitForShare() const override { return inner_->WaitForShare(); }
 
   [[nodiscard]] std::size_t UnsentBytes() const override {
     return pending_ ? pending_->held_bytes : inner_->UnsentBytes();

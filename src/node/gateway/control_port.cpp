@@ -21,6 +21,7 @@ constexpr std::size_t kMaxUnreadReplyBytes = 64 * kMiB;
 constexpr Duration kCallerPatience = 250ms;
 // For a client whose long message has stopped moving, while others wait for its memory.
 constexpr Duration kStallPatience = 2s;
+constexpr Duration kUnreadRenewalPeriod = kLeasePeriod / 2;
 // Shorter ones are within what a call is allowed.
 constexpr std::size_t kLongMessageBytes = 2 * kKiB;
 
@@ -68,11 +69,11 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   void RepeatLease() const {
-    if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) {
-      wire::Ping ping = BarePing();
-      for (const SessionId neighbour : neighbours_) ping.words.push_back({neighbour});
-      port_.NoteRenewal(ping);
-    }
+    if (client_ && parts_.self.loop.Now() - heard_at_ <= kLongestLeaseGap) RenewUnasked();
+  }
+  // What it has sent is a sign of life, though this node has had no time to read it.
+  void RenewIfUnread() const {
+    if (client_ && channel_->WaitForShare() >= kUnreadRenewalPeriod) RenewUnasked();
   }
 
   bool MayGather(std::size_t head_bytes) override {
@@ -141,6 +142,12 @@ class ControlPort::Connection final : public io::Receiver {
     return {.session = session_, .putting = {}, .bare = true};
   }
 
+  void RenewUnasked() const {
+    wire::Ping ping = BarePing();
+    for (const SessionId neighbour : neighbours_) ping.words.push_back({neighbour});
+    port_.NoteRenewal(ping);
+  }
+
   bool Heeds() {
     const bool was_heeded = std::exchange(heeded_, parts_.peers.Vet(caller_));
     if (!heeded_ || was_heeded) return heeded_;
@@ -170,6 +177,7 @@ class ControlPort::Connection final : public io::Receiver {
   }
 
   bool Handle(const wire::Renew& renewal) {
+    channel_->GiveWay();
     port_.NoteRenewal(renewal.ping);
     channel_->Send({Encode(parts_.pong())});
     return true;
@@ -184,6 +192,7 @@ class ControlPort::Connection final : public io::Receiver {
   // Refused or not, by its first request.
   bool TakeAsClient(const wire::Request& first) {
     if (refused_) return false;
+    channel_->GiveWay();
     const auto* ping = std::get_if<wire::Ping>(&first.what);
     std::optional<Error> refusal = port_.RefusalOf(ping != nullptr ? *ping : wire::Ping{});
     refused_ = refusal.has_value();
@@ -398,6 +407,9 @@ void ControlPort::CloseStalled(const std::set<std::uint64_t>& serials) {
 
 void ControlPort::Tick() {
   for (const std::uint64_t serial : held_back_) connections_.at(serial)->AnswerUnreadPing();
+  if (unread_renewals_.Due(parts_.self.loop.Now(), kUnreadRenewalPeriod)) {
+    for (const auto& [serial, connection] : connections_) connection->RenewIfUnread();
+  }
   if (!held_back_.empty()) CloseStalled(gathering_);
   if (!HasRoomForLongReply(UnsentBytes(), parts_.self.info.memory_bytes)) CloseStalled(backed_up_);
   if (connections_.size() < parts_.descriptors.port) return;

@@ -69,6 +69,7 @@ class ControlPort {
   CallRoom call_room_;
   std::size_t clients_ = 0;
   Pace warnings_;
+  Pace unread_renewals_;
   wire::Heartbeat leases_;
   std::pair<std::uint64_t, Bytes> map_reply_;  // version, encoding
   std::uint64_t announced_to_all_ = 0;         // Sums up the term and the silent nodes.

@@ -16,8 +16,6 @@
 namespace sluice::node {
 namespace {
 
-// A cancelled request's place in the list of sleepers lasts no longer than this.
-constexpr Duration kLongestSleep = 1s;
 // Time enough for the leader to hear that a put is about to time out, and to make room for it.
 constexpr Duration kLastChance = 3s;
 // A put may wait for ever, and leaders come and go meanwhile.
@@ -749,33 +747,14 @@ void Gateway::NoteAwaited(const std::string& stream) {
   }
 }
 
-void Gateway::Wake(const std::string& stream) {
-  const auto woken = sleepers_.extract(stream);
-  if (woken.empty()) return;
-  for (const Sleeper& sleeper : woken.mapped()) sleeper.wake(true);
-}
-
 void Gateway::OnDiskProgress() { Wake(kDiskSleepers); }
 
-void Gateway::WakeAll() {
-  for (const auto& [stream, sleepers] : std::exchange(sleepers_, {})) {
-    for (const Sleeper& sleeper : sleepers) sleeper.wake(true);
-  }
-}
-
 void Gateway::Tick() {
-  const auto due = [now = self_.loop.Now()](const Sleeper& sleeper) {
-    return sleeper.until <= now;
-  };
   ReviewOutage();
   if (!InOutage()) forerunner_.Tick();
-  std::vector<std::string> streams;
-  for (const auto& [stream, sleepers] : sleepers_) {
-    if (std::ranges::any_of(sleepers, due)) streams.push_back(stream);
-  }
   std::erase_if(awaited_, [&](const auto& entry) { return entry.second <= self_.loop.Now(); });
   held_puts_.Tick(self_.loop.Now());
-  for (const std::string& stream : streams) Wake(stream);
+  sleepers_.Tick();
 }
 
 void Gateway::NoteLastChance(Generation generation, Instant last_chance) {
@@ -796,7 +775,7 @@ bool Gateway::TakesCommands() const { return feed_.Current() && !proposer_.Stuck
 
 // It lasts until the calls that have waited are woken, so that no later command overtakes theirs.
 bool Gateway::InOutage() const {
-  return !TakesCommands() || !deferred_.empty() || sleepers_.contains(OutageSleepers());
+  return !TakesCommands() || !deferred_.empty() || sleepers_.Has(OutageSleepers());
 }
 
 Gateway::Submitted Gateway::Submit(core::Command command) {
@@ -819,7 +798,7 @@ void Gateway::ReviewOutage() {
     const std::shared_ptr<Deferred> waiting = call.lock();
     proposer_.Propose(std::move(waiting->command), std::move(waiting->done));
   }
-  Wake(OutageSleepers());
+  sleepers_.WakeAtOnce(OutageSleepers());
 }
 
 io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
@@ -846,13 +825,6 @@ io::Signal<core::Outcome> Gateway::Declare(const wire::Begin& begin) {
                       for (const Proposer::Done& done : answered.mapped()) done(outcome);
                     });
   return applied;
-}
-
-io::Signal<bool> Gateway::Changed(const std::string& stream, Instant deadline) {
-  io::Signal<bool> changed;
-  sleepers_[stream].push_back(
-      {std::min(deadline, self_.loop.Now() + kLongestSleep), changed.Setter()});
-  return changed;
 }
 
 }  // namespace sluice::node

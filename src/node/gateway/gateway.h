@@ -13,6 +13,7 @@
 #include "node/gateway/intake.h"
 #include "node/gateway/lookups.h"
 #include "node/gateway/reply_room.h"
+#include "node/gateway/sleepers.h"
 #include "node/replication/proposer.h"
 #include "store/store.h"
 
@@ -43,8 +44,8 @@ class Gateway {
   Answer Serve(wire::Disown disown, Instant deadline);
   Answer Serve(core::Attest attest, Instant deadline);
 
-  void Wake(const std::string& stream);
-  void WakeAll();
+  void Wake(const std::string& stream) { sleepers_.Wake(stream); }
+  void WakeAll() { sleepers_.WakeAll(); }
   // More of the ledger is on disk.
   void OnDiskProgress();
   // Wakes the requests whose deadlines have passed.
@@ -53,10 +54,6 @@ class Gateway {
   [[nodiscard]] std::vector<std::pair<Generation, Timeout>> TakePatience();
 
  private:
-  struct Sleeper {
-    Instant until;
-    std::function<void(bool)> wake;
-  };
   struct Deferred {
     core::Command command;
     Proposer::Done done;
@@ -119,7 +116,9 @@ class Gateway {
   void NoteLastChance(Generation generation, Instant last_chance);
   // Has the ledger keep room for a stream that a reader waits for.
   void NoteAwaited(const std::string& stream);
-  io::Signal<bool> Changed(const std::string& stream, Instant deadline);
+  io::Signal<bool> Changed(const std::string& stream, Instant deadline) {
+    return sleepers_.Sleep(stream, deadline);
+  }
 
   const Self& self_;
   const core::Overview& state_;
@@ -133,7 +132,7 @@ class Gateway {
   CatalogRequests catalogs_;
   HeldPuts held_puts_;
   std::function<std::size_t()> unsent_bytes_;
-  std::map<std::string, std::vector<Sleeper>> sleepers_;
+  Sleepers sleepers_{self_.loop};
   std::vector<std::weak_ptr<Deferred>> deferred_;
   std::map<DeclareKey, std::vector<Proposer::Done>> declaring_;
   std::map<Generation, Instant> last_chances_;
