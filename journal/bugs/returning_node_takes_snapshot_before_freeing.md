@@ -9,10 +9,13 @@ unfinished steps with 200 KB of attributes each, it took 280 MiB of 256, and 299
 **Cause.** Only the snapshot tells the node which steps have ended. It holds their fragments until it has received all of that, and decoded the
 records.
 
-**Fix.** **Still open,** and no fix was built. A list of the live steps at the snapshot's head would spare only the decoded records, which are 20 MiB
-of the 55 in that case. The node must hear of the ended steps before the snapshot is sent, with proof that they ended in its own history. That is a
-new exchange between peers, and a mistake in it would delete fragments that are needed.
+**Fix.** A node that feeds another a snapshot for which the ledger has borrowed first sends the list of its live steps (`core::LiveSteps`), with
+its founding, era and reigns. The returning node asks of those what it already asked of the snapshot: that nothing but entries lies between its own
+ledger and that one. It then drops ended steps from memory until the loan fits, before the snapshot's first byte is read.
+
+A mistake would delete fragments that are needed. So no list is sent by a ledger that is being migrated, which lists no steps, or by a replica
+that differs. A node that has already joined ignores it. The same list at the snapshot's head would have spared only 20 MiB of the 55.
 
 **Test.** `test_returning_node_takes_snapshot_before_freeing`.
 
-**Cost.** None so far.
+**Cost.** One message of a few bytes a step, before such a snapshot.

@@ -257,6 +257,7 @@ Libraft::Effects Libraft::Receive(const RaftMessage& message, const TakeOver& ta
 Libraft::Effects Libraft::Tick() {
   if (election_timeout_ > kElectionTimeout && now_ - backed_off_at_ > kCalm) {
     SetElectionTimeout(kElectionTimeout);
+    ExpectRoundTrip(expected_round_trip_);
   }
   if (leader()) {
     // The library stops pipelining to a follower not heard since this time, which it resets on
@@ -315,6 +316,7 @@ void Libraft::Hurry() { raft_->election_timer_start = 0; }
 void Libraft::PutOffElection() { raft_->election_timer_start = Millis(now_); }
 
 void Libraft::ExpectRoundTrip(Duration round_trip) {
+  expected_round_trip_ = round_trip;
   if (round_trip * 3 / 2 > election_timeout_) BackOff(2 * round_trip);
 }
 

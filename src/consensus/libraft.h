@@ -80,6 +80,7 @@ class Libraft {
   const Instant& now_;
   std::unique_ptr<raft> raft_;
   Duration election_timeout_ = kElectionTimeout;
+  Duration expected_round_trip_{};  // As last told.
   Instant backed_off_at_;
   Instant elected_at_;
 };

@@ -49,6 +49,7 @@ class RaftMember final : public Member {
     auto parsed = Parse(from, message);
     if (!parsed || from == self_) return;
     auto& [head, entries] = *parsed;
+    raft_seat_.NoteWordFrom(from);
     if (auto* raft = std::get_if<RaftMessage>(&head)) {
       raft_seat_.Receive(std::move(*raft), std::move(entries));
       if (Leading()) steering_.FollowThrough();
@@ -70,6 +71,8 @@ class RaftMember final : public Member {
   void ExpectDelay(Duration delay) override { raft_seat_.ExpectRoundTrip(delay); }
 
   void Distrust(NodeId leader) override { raft_seat_.Distrust(leader); }
+
+  void Excuse(NodeId leader, Duration up_to) override { raft_seat_.Excuse(leader, up_to); }
 
   void HearPartOfMessage(NodeId from, Instant now) override {
     clock_.Advance(now);

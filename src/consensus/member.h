@@ -32,6 +32,9 @@ class Member {
   // Says that the node is silent by other evidence too. If it led, and this member does not hear it
   // either, an election need not wait for the timeout. Call it before each Tick, while that holds.
   virtual void Distrust(NodeId leader) = 0;
+  // Says that the node's process has just answered by another way. If it leads, it is only late, so
+  // no election begins or is supported over that, unless it has been silent for `up_to`.
+  virtual void Excuse(NodeId leader, Duration up_to) = 0;
   // Says that a long message from the node is still arriving. If it leads, its heartbeats are
   // behind that, and so are the answers that it needs.
   virtual void HearPartOfMessage(NodeId from, Instant now) = 0;

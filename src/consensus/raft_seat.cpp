@@ -31,6 +31,7 @@ SeatId RaftSeat::DrawSeat(NodeId node) {
 void RaftSeat::Vacate() {
   seat_ = DrawSeat(self_);
   leader_ = {};
+  may_excuse_ = false;
   Occupy(Log());
 }
 
@@ -67,6 +68,21 @@ void RaftSeat::Distrust(NodeId leader) {
   raft_->Hurry();
 }
 
+void RaftSeat::Excuse(NodeId leader, Duration up_to) {
+  const Duration silence = now_ - leader_heard_;
+  if (!live_ || !may_excuse_ || NodeOf(leader_.first) != leader ||
+      leader_.second != raft_->term() || silence < kLeastDistrusted || silence > up_to) {
+    return;
+  }
+  excused_at_ = now_;
+  distrusts_leader_ = false;
+  raft_->PutOffElection();
+}
+
+void RaftSeat::NoteWordFrom(NodeId node) {
+  if (NodeOf(leader_.first) == node) may_excuse_ = false;
+}
+
 void RaftSeat::HearPartOfMessage(NodeId from) {
   const auto [leader, term] = leader_;
   if (leader == 0 || NodeOf(leader) != from || term != raft_->term()) return;
@@ -77,6 +93,7 @@ void RaftSeat::HearPartOfMessage(NodeId from) {
 
 void RaftSeat::HearLeader() {
   leader_heard_ = now_;
+  may_excuse_ = true;
   distrusts_leader_ = false;
   early_campaigns_ = 0;
 }
@@ -105,7 +122,8 @@ void RaftSeat::Receive(RaftMessage message, std::vector<Entry> entries) {
   if (current && append != nullptr && !SkipCompacted(*append, entries)) return;
   if (snapshot != nullptr && live_ && snapshot->base.index <= log_.committed()) return;
   if (auto* request = std::get_if<VoteRequest>(&message.body)) {
-    request->forced |= !Led() || distrusts_leader_;
+    const bool excuses = may_excuse_ && now_ - excused_at_ < kLoyalty;
+    request->forced |= (!Led() && !excuses) || distrusts_leader_;
   }
   if (const auto follower = followers_.find(message.from);
       follower != followers_.end() && std::holds_alternative<AppendReply>(message.body)) {

@@ -23,12 +23,15 @@ class RaftSeat {
   bool Start(Snapshot snapshot, std::vector<Entry> entries);
   // Calls an election without waiting for the timeout.
   void Campaign();
-  // See Member for these two.
+  // See Member for these three.
   void Distrust(NodeId leader);
+  void Excuse(NodeId leader, Duration up_to);
   void HearPartOfMessage(NodeId from);
   void ExpectRoundTrip(Duration round_trip) { raft_->ExpectRoundTrip(round_trip); }
   [[nodiscard]] SeatId DrawSeat(NodeId node);
 
+  // Before any message is handled. A leader that speaks, but not as a leader, is not merely late.
+  void NoteWordFrom(NodeId node);
   void Receive(RaftMessage message, std::vector<Entry> entries);
   void Tick();
 
@@ -85,6 +88,8 @@ class RaftSeat {
   Instant leader_heard_;
   // Since then:
   bool distrusts_leader_ = false;
+  bool may_excuse_ = false;
+  Instant excused_at_;
   int early_campaigns_ = 0;
   Instant campaigned_at_;
   Instant handing_over_until_;

@@ -16,6 +16,7 @@
 #include "core/records/tags.h"
 #include "core/recovery/disputes.h"
 #include "core/recovery/lineage.h"
+#include "core/recovery/live_steps.h"
 #include "core/recovery/salvage.h"
 #include "core/recovery/withheld_steps.h"
 #include "core/rules/claims.h"
@@ -58,13 +59,6 @@ std::optional<std::uint64_t> LoanOf(ByteView snapshot) {
   codec::Reader reader(snapshot);
   const auto [format, rest] = reader.Next<SnapshotHead>();
   return reader.ok() && format >= std::byte{4} ? std::optional(rest.second) : std::nullopt;
-}
-
-// Nothing but entries lies between the two, so a step that the later one lacks has been ended.
-bool GoesOnFrom(const Overview& later, const Overview& earlier) {
-  return later.founding() == earlier.founding() && later.era == earlier.era &&
-         later.index > earlier.index && HasPassed(later, LandmarkOf(earlier)) &&
-         later.disputed_since == 0 && earlier.disputed_since == 0;
 }
 
 // To go on without it would lose calls that were acknowledged. Part of it may have been applied, so

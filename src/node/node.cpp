@@ -6,6 +6,7 @@
 #include "core/ledger.h"
 #include "core/membership/membership.h"
 #include "core/recovery/lineage.h"
+#include "core/recovery/live_steps.h"
 #include "core/steps/moves.h"
 #include "core/views.h"
 #include "migration/migration.h"
@@ -86,7 +87,8 @@ class StagingNode final : public Node {
                     return consensus::Disk{self_.info.disk, disk_copy_.disk().pledged};
                   },
                   std::bind_front(&DiskCopy::Pledge, &disk_copy_)}),
-        feed_(self_, state(), peers_, replica_),
+        feed_(self_, state(), peers_, replica_,
+              std::bind_front(&StagingNode::HeraldSnapshot, this)),
         uplink_(self_, state(), peers_, feed_),
         proposer_(self_, state(), uplink_, feed_),
         repairer_(self_, state(), io_.repair, *store_),
@@ -228,6 +230,18 @@ class StagingNode final : public Node {
     OnRestored();
   }
 
+  void HeraldSnapshot(NodeId to) {
+    if (state().lent_bytes() == 0 || ledger_.migrating() || replica_checker_.differs()) return;
+    peers_.Send(to, wire::BeforeSnapshot{Encode(core::LiveSteps::Of(state()))});
+  }
+
+  // A node that has joined would miss what it drops, until the snapshot has come.
+  void MakeRoomFor(const wire::BeforeSnapshot& herald) {
+    if (state().FindNode(self_.receipt()) != nullptr || replica_checker_.OfAnotherSalvage()) return;
+    const auto live = Decode<core::LiveSteps>(herald.live_steps);
+    if (live && live->Follow(state())) keeper_.LendEndedSteps(*live);
+  }
+
   void Deliver(NodeId from, wire::PeerMessage message) {
     std::visit([&](auto& held) { Receive(from, std::move(held)); }, message);
   }
@@ -271,6 +285,8 @@ class StagingNode final : public Node {
       outreach_.Receive(message);
     } else if constexpr (std::is_same_v<Message, wire::Clocks>) {
       if (from == feed_.leader()) clocks_.Note(std::move(message));
+    } else if constexpr (std::is_same_v<Message, wire::BeforeSnapshot>) {
+      MakeRoomFor(message);
     } else if constexpr (std::is_same_v<Message, wire::Summons>) {
       port_.RepeatLeases();
       if (feed_.InTouch()) peers_.Send(from, wire::Upward{.heartbeats = {TakeHeartbeat()}});
@@ -451,6 +467,7 @@ class StagingNode final : public Node {
     heartbeat.incarnation = self_.info.incarnation;
     heartbeat.seat = member_->seat().id;
     heartbeat.pulse = feed_.newest_pulse();
+    heartbeat.answering = lookout_.TakeAnswering();
     heartbeat.vitals = vitals_.vitals();
     heartbeat.receiving = store_->served().arrivals.Take();
     heartbeat.patience = gateway_.TakePatience();
@@ -503,6 +520,7 @@ class StagingNode final : public Node {
     vitals_.Tick(now, store_->served().received_bytes + store_->served().sent_bytes);
     lookout_.Tick(Votes());
     if (lookout_.FindsSilent(feed_.leader())) member_->Distrust(feed_.leader());
+    if (lookout_.HasJustHeard(feed_.leader())) member_->Excuse(feed_.leader(), timeouts.suspect);
     HearLongMessages();
     member_->LeaveGroupBefore(std::max(state().LossAcceptedAt(), peers_.GivenUpAt()));
     member_->Tick(now);
@@ -545,7 +563,7 @@ class StagingNode final : public Node {
   NodeIo io_;
   Self self_;
   core::Ledger ledger_{migration::Open, [this](std::uint64_t bytes) { keeper_.ExpectLoan(bytes); },
-                       [this] { keeper_.LendEndedSteps(); }};
+                       [this] { keeper_.LendEndedSteps(core::LiveSteps::Of(state())); }};
   std::unique_ptr<store::Store> store_;
   std::vector<std::unique_ptr<port::DataServer>> data_servers_;
   transfer::StandIn stand_in_{

@@ -59,6 +59,8 @@ struct Timeouts {
   // Clients route around a silent node by themselves, so this only decides when repair starts, and
   // can be long enough that no load reaches it. Half of that margin may stand in for the slack.
   Duration dead = in_touch + 4s - std::min<Duration>(2 * slack, 2s);
+  // The same for a node whose data port still answers its watchers. No data is at risk meanwhile.
+  Duration dead_though_answering = 3 * dead;
 };
 
 }  // namespace sluice::node

@@ -42,6 +42,8 @@ struct Heartbeat {
   // Also since the last one. See Ping.
   std::vector<SessionId> bare_sessions{};
   std::vector<std::pair<SessionId, std::vector<Token>>> pins{};
+  // The nodes that it watches, and whose data ports have answered since the last one.
+  std::vector<Receipt> answering{};
 };
 
 struct Complaint {

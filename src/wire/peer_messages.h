@@ -18,8 +18,9 @@ struct Upward {
   std::vector<Report> reports{};
 };
 
-using PeerMessage = std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward,
-                                 Summons, Probe, Report, Whereabouts, Reload, Reloaded, Complaints,
-                                 Clocks, Echo, Stalled, Consent, AskForRecords, SharedRecords>;
+using PeerMessage =
+    std::variant<Consensus, Pulse, Seek, Subscribe, Entry, Snapshot, Upward, Summons, Probe, Report,
+                 Whereabouts, Reload, Reloaded, Complaints, Clocks, Echo, Stalled, Consent,
+                 AskForRecords, SharedRecords, BeforeSnapshot>;
 
 }  // namespace sluice::wire

@@ -89,6 +89,12 @@ struct Entry {
   Checksum checksum = Sum();
   [[nodiscard]] Checksum Sum() const { return ChecksumOf(entry) + index; }
 };
+// It goes ahead of a Snapshot for which the ledger has borrowed memory.
+struct BeforeSnapshot {
+  Bytes live_steps;  // An encoded core::LiveSteps.
+  Checksum checksum = Sum();
+  [[nodiscard]] Checksum Sum() const { return ChecksumOf(live_steps); }
+};
 struct Snapshot {
   Bytes snapshot;
   Checksum checksum = Sum();

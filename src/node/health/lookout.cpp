@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/recent_peak.h"
 #include "io/ways.h"
 #include "node/health/opinion.h"
 #include "node/health/watch_ring.h"
@@ -19,6 +20,7 @@ constexpr Duration kIdleRoundPeriod = 250ms;
 constexpr Duration kIdleAfter = 2s;
 // After a partition, TCP's own retries can take minutes.
 constexpr Duration kRedialPeriod = 1s;
+constexpr int kSlowAnswerMargin = 3;
 // Each time, the next subject's ping is padded.
 constexpr Duration kPaddingPeriod = 250ms;
 constexpr Duration kReportAfter = 3s;
@@ -40,6 +42,7 @@ class Lookout::Subject {
   void Wait(Duration awake) {
     if (waited_) opinion.Note(*waited_ += awake, false, loop_.Now());
     for (Line& line : lines_) line.Wait(awake);
+    just_heard = std::exchange(heard_since_tick_, false);
   }
 
   void Ask() {
@@ -61,6 +64,8 @@ class Lookout::Subject {
   [[nodiscard]] Receipt receipt() const { return receipt_; }
 
   Opinion opinion;
+  bool just_heard = false;
+  bool heard_since_report = false;
 
  private:
   struct Line final : transfer::Link::Observer {
@@ -85,8 +90,11 @@ class Lookout::Subject {
     void Wait(Duration awake) {
       if (!waited) return;
       *waited += awake;
-      if (*waited >= kRedialPeriod && hangups.Due(subject.loop_.Now(), kRedialPeriod))
-        link.Disconnect();
+      // A node that is this slow would take several times as long to accept a new connection.
+      const Instant now = subject.loop_.Now();
+      const Duration patience = std::clamp(kSlowAnswerMargin * slowest.At(now), kRedialPeriod,
+                                           kSlowAnswerMargin * kRedialPeriod);
+      if (*waited >= patience && hangups.Due(now, patience)) link.Disconnect();
       outlived = subject.Answers() ? outlived + awake : Duration();
       if (outlived < kReportAfter || !expected || std::exchange(reported, true)) return;
       spdlog::warn(
@@ -105,7 +113,11 @@ class Lookout::Subject {
       if (std::exchange(reported, false)) {
         spdlog::warn("node {} answers at {} again", subject.receipt_.node, link.way().to.host);
       }
-      subject.NoteAnswer(answer->round_trip.value_or(transfer::RoundTrip()).whole);
+      const Duration round_trip = answer->round_trip.value_or(transfer::RoundTrip()).whole;
+      slowest.Note(round_trip, subject.loop_.Now());
+      subject.NoteAnswer(round_trip);
+      if (answer->from.incarnation == subject.receipt_.incarnation)
+        subject.heard_since_tick_ = subject.heard_since_report = true;
     }
     void OnReply(NodeId /*node*/) override {}
     void OnFailure(NodeId /*node*/, const std::string& /*why*/) override {}
@@ -119,6 +131,7 @@ class Lookout::Subject {
     bool reported = false;
     std::optional<Duration> waited;  // Since its first ping that is still unanswered.
     Duration outlived{};             // The last part of that, in which other ways were answered.
+    RecentPeak slowest;
     Pace redials;
     Pace hangups;
   };
@@ -136,6 +149,7 @@ class Lookout::Subject {
   Receipt receipt_;
   std::list<Line> lines_;
   bool has_answered_ = false;
+  bool heard_since_tick_ = false;
   Duration blocked_for_{};
   std::optional<Duration> waited_;  // Since the first round that is still unanswered.
 };
@@ -176,6 +190,19 @@ void Lookout::Tick(bool votes) {
 bool Lookout::FindsSilent(NodeId node) const {
   const auto subject = subjects_.find(node);
   return subject != subjects_.end() && subject->second->opinion.silent();
+}
+
+bool Lookout::HasJustHeard(NodeId node) const {
+  const auto subject = subjects_.find(node);
+  return subject != subjects_.end() && subject->second->just_heard;
+}
+
+std::vector<Receipt> Lookout::TakeAnswering() {
+  std::vector<Receipt> nodes;
+  for (const auto& [node, subject] : subjects_) {
+    if (std::exchange(subject->heard_since_report, false)) nodes.push_back(subject->receipt());
+  }
+  return nodes;
 }
 
 void Lookout::ChooseSubjects(NodeId leader) {

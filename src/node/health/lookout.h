@@ -1,4 +1,5 @@
-// Watches a few other nodes, and complains to the leader of those that are slow or silent.
+// Watches a few other nodes. It complains to the leader of those that are slow or silent, and
+// vouches for those that answer.
 //
 // It pings their data ports. Those threads do the same work on every node, and no ledger holds them
 // up, so neither a leader's load nor a voter's snapshot is taken for sickness. Some pings are
@@ -22,6 +23,10 @@ class Lookout {
   void Tick(bool votes);
 
   [[nodiscard]] bool FindsSilent(NodeId node) const;
+  // Whether the process that the ledger lists answered between the last two ticks.
+  [[nodiscard]] bool HasJustHeard(NodeId node) const;
+  // Those that have since the last call.
+  [[nodiscard]] std::vector<Receipt> TakeAnswering();
 
  private:
   class Subject;

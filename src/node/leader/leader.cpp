@@ -18,6 +18,7 @@ constexpr Duration kEntryGapPerNode = 10us;
 // The leader does not know which nodes have left their place in the tree, or how often.
 constexpr unsigned kLikelyDetours = 3;
 constexpr Duration kGreetingPeriod = 5 * kPulsePeriod;
+constexpr int kUnhinderedPart = 3;
 
 // Whether that holds for any upstream that the node may well have. kNoNode stands for the leader.
 bool AnyUpstream(const Tree& tree, NodeId node, const std::function<bool(NodeId)>& holds) {
@@ -77,6 +78,11 @@ void Leader::Take(wire::Propose proposal) {
   batches_.push_back(std::move(proposal.batch));
 }
 
+void Leader::OnChanges(const core::Changes& changes) {
+  warden_.OnChanges(changes);
+  commits_.NoteApplied(state_.index, self_.loop.Now());
+}
+
 void Leader::FlushSoon() {
   if (!batches_.empty()) flusher_.Soon();
 }
@@ -94,6 +100,7 @@ void Leader::Flush() {
   }
   if (batches_.empty()) flusher_.HoldFor(kEntryGapPerNode * state_.NodeCount());
   const Instant now = self_.loop.Now();
+  commits_.NoteProposed(state_.index + member_.Uncommitted() + 1, now);
   // If it is lost, its nodes send their batches again.
   member_.Propose(core::EntryOf(std::move(entry), clock_.At(now)), now);
   FlushSoon();
@@ -197,12 +204,20 @@ void Leader::Log(std::vector<core::Command> verdicts) {
 void Leader::Steer() {
   std::vector<consensus::Candidate> candidates = warden_.Candidates();
   const std::optional<NodeId> heir = outreach_.BetterLeader();
-  const bool sending = self_.loop.Now() < sending_until_;
   for (consensus::Candidate& node : candidates) {
-    node.slow =
-        heir ? node.seat.node != heir : !sending && slow_nodes_.shunning().Has(node.seat.node);
+    node.slow = heir ? node.seat.node != heir : IsTooSlowForOffice(node.seat.node);
   }
   member_.Steer(candidates, core::VoterLosses(state_), self_.loop.Now());
+}
+
+// A verdict is on the data port. If this leader's entries commit far sooner than that answers, the
+// queue is of its data threads, and neither on its link nor for its control thread.
+bool Leader::IsTooSlowForOffice(NodeId node) const {
+  const Instant now = self_.loop.Now();
+  const wire::Verdict verdict = slow_nodes_.shunning().On(node);
+  if (verdict.ailment == Ailment::kNone || now < sending_until_) return false;
+  const bool runs = verdict.ailment == Ailment::kSlowLink || verdict.ailment == Ailment::kMending;
+  return node != self_.id() || !runs || !commits_.IsUnder(verdict.wait / kUnhinderedPart, now);
 }
 
 }  // namespace sluice::node

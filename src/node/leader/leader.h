@@ -10,6 +10,7 @@
 #include "node/health/slow_node_policy.h"
 #include "node/history/log_clock.h"
 #include "node/leader/catalog_policy.h"
+#include "node/leader/commit_timer.h"
 #include "node/leader/logged_bodies.h"
 #include "node/leader/warden.h"
 #include "node/replication/proposer.h"
@@ -28,7 +29,7 @@ class Leader {
   void Receive(NodeId watcher, wire::Complaints complaints);
   // An entry was committed, so there may be room for another.
   void FlushSoon();
-  void OnChanges(const core::Changes& changes) { warden_.OnChanges(changes); }
+  void OnChanges(const core::Changes& changes);
   // Before the first Tick. See Warden::Inherit.
   void Inherit(const wire::Clocks& clocks, Duration age) { warden_.Inherit(clocks, age); }
   void Tick();
@@ -44,6 +45,7 @@ class Leader {
   void Review();
   void Log(std::vector<core::Command> verdicts);
   void Steer();
+  [[nodiscard]] bool IsTooSlowForOffice(NodeId node) const;
 
   const Self& self_;
   const core::Overview& state_;
@@ -61,6 +63,7 @@ class Leader {
   std::deque<Bytes> batches_;
   std::map<NodeId, boost::circular_buffer<Token>> taken_;  // Each node's last few batches.
   LoggedBodies bodies_;
+  CommitTimer commits_;
   Flusher flusher_;
   bool review_in_flight_ = false;
   Instant ticked_at_;

@@ -69,6 +69,9 @@ void Warden::Hear(const wire::Heartbeat& heartbeat) {
   }
   watch.heard_at = now_;
   if (state_.FindNode({heartbeat.node, heartbeat.incarnation}) != nullptr) watch.since = now_;
+  for (const Receipt& other : heartbeat.answering) {
+    if (state_.FindNode(other) != nullptr) nodes_[other.node].vouched_at = now_;
+  }
   const auto renew = [this](SessionId session) -> Lease& {
     Lease& lease = leases_[session];
     lease.since = now_;
@@ -169,9 +172,7 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
       watch.dead = node.dead;
       watch.since = now_;
     }
-    if (!node.dead && now_ - watch.since > Timeouts(state_).dead) {
-      commands.emplace_back(core::DeclareDead{receipt});
-    }
+    if (!node.dead && SeemsDead(watch)) commands.emplace_back(core::DeclareDead{receipt});
     if (SilenceOf(receipt.node) > Timeouts(state_).resend) node_silent_at_ = now_;
     if (SilenceOf(receipt.node) > Timeouts(state_).in_touch) watch.absent_at = now_;
     if (watch.absent_at) absences_.push_back(*watch.absent_at);
@@ -183,6 +184,13 @@ void Warden::ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& c
     }
   }
   std::ranges::sort(absences_);
+}
+
+// A watcher's word may be later than a dead node's last heartbeat, so it lasts less long.
+bool Warden::SeemsDead(const NodeWatch& watch) const {
+  const Timeouts timeouts(state_);
+  const bool answers = watch.vouched_at > now_ - timeouts.dead / 2;
+  return now_ - watch.since > (answers ? timeouts.dead_though_answering : timeouts.dead);
 }
 
 wire::Clocks Warden::ReadClocks() {

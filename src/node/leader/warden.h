@@ -50,7 +50,8 @@ class Warden {
     bool dead = false;
     Duration since{};
     std::optional<Duration> heard_at;
-    std::optional<Duration> absent_at;  // When it was last silent for longer than a detour takes.
+    std::optional<Duration> vouched_at;  // When a watcher last said that it answers.
+    std::optional<Duration> absent_at;   // When it was last silent for longer than a detour takes.
     std::uint64_t seat = 0;
     std::pair<std::uint64_t, std::uint64_t> pulse;  // Of the heartbeat that named `seat`.
   };
@@ -71,6 +72,7 @@ class Warden {
   };
 
   void ReviewNodes(const std::vector<consensus::Seat>& voters, Commands& commands);
+  [[nodiscard]] bool SeemsDead(const NodeWatch& watch) const;
   FillClocks::LostRanks ReviewWriters(Commands& commands);
   void ReviewFenced(Commands& commands);
   void ReviewPins(Commands& commands);

@@ -13,11 +13,13 @@ constexpr Duration kSnapshotPeriod = 1s;
 
 }  // namespace
 
-Feed::Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica)
+Feed::Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica,
+           std::function<void(NodeId)> herald)
     : self_(self),
       state_(state),
       peers_(peers),
       replica_(replica),
+      herald_(std::move(herald)),
       tree_(state, self.cluster.founders.size(), self.tree, {}) {}
 
 void Feed::Publish(LogIndex index, ByteView entry) {
@@ -181,6 +183,7 @@ void Feed::HearPartOfMessage() {
 void Feed::Tick() {
   const Instant now = self_.loop.Now();
   const Timeouts timeouts(state_);
+  DiscountOwnStall(now);
   std::erase_if(subscribers_, [&](const auto& entry) {
     return now - entry.second.renewed_at > timeouts.subscription;
   });
@@ -193,6 +196,16 @@ void Feed::Tick() {
   }
   const bool moved = BestUpstream() != upstream_;
   if (moved || renewals_.Due(now, kSubscriptionPeriod)) Subscribe(moved);
+}
+
+// What the others have sent meanwhile may be unread.
+void Feed::DiscountOwnStall(Instant now) {
+  const Duration stall = now - std::exchange(ticked_at_, now).value_or(now) - kPulsePeriod;
+  if (stall <= 0s) return;
+  upstream_heard_at_ = std::min(upstream_heard_at_ + stall, now);
+  for (auto& [node, subscriber] : subscribers_) {
+    subscriber.renewed_at = std::min(subscriber.renewed_at + stall, now);
+  }
 }
 
 bool Feed::Lately(std::optional<Instant> moment) const {
@@ -244,6 +257,7 @@ void Feed::CatchUp(NodeId node, Subscriber& subscriber, LogIndex applied) {
     return;
   }
   snapshot_to_ = node;
+  if (herald_) herald_(node);
   peers_.Send(node, wire::Snapshot{replica_.Snapshot()});
   subscriber.next = end;
 }

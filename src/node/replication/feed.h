@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "consensus/member.h"
@@ -13,8 +14,10 @@ namespace sluice::node {
 
 class Feed {
  public:
-  // Received entries and snapshots go to `replica`.
-  Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica);
+  // Received entries and snapshots go to `replica`. `herald` is told of each node that is about to
+  // be sent a snapshot.
+  Feed(const Self& self, const core::Overview& state, Peers& peers, consensus::Host& replica,
+       std::function<void(NodeId)> herald = nullptr);
 
   // kNoNode until one is heard of.
   [[nodiscard]] NodeId leader() const { return pulse_.leader; }
@@ -78,6 +81,7 @@ class Feed {
     Pace snapshots;
   };
 
+  void DiscountOwnStall(Instant now);
   [[nodiscard]] bool Lately(std::optional<Instant> moment) const;
   [[nodiscard]] NodeId BestUpstream() const;
   void Detour(std::uint64_t detours);
@@ -91,6 +95,7 @@ class Feed {
   const core::Overview& state_;
   Peers& peers_;
   consensus::Host& replica_;
+  std::function<void(NodeId)> herald_;
 
   struct LowerTerm {
     std::uint64_t term = 0;
@@ -111,6 +116,7 @@ class Feed {
   // Upstreams that have failed since the last return to the tree.
   std::uint64_t detours_ = 0;
   Instant detour_at_;
+  std::optional<Instant> ticked_at_;
   Pace renewals_;
   Pace refetches_;
 

@@ -71,14 +71,13 @@ void Keeper::ExpectLoan(std::uint64_t bytes) {
 }
 
 // Their files are left to the audit.
-void Keeper::LendEndedSteps() {
-  if (state_.lent_bytes() == 0 || !trusts_replica_()) return;
+void Keeper::LendEndedSteps(const core::LiveSteps& live) {
+  if (live.lent_bytes == 0 || !trusts_replica_()) return;
   for (const Generation generation : store_.Generations()) {
-    if (room_.UsedBytes() + state_.lent_bytes() <= self_.info.memory_bytes / 8 * 7) break;
-    if (steps_.HeardOf(generation) && steps_.Find(generation) == nullptr)
-      unclaimed_.TakeOutOfMemory(generation);
+    if (room_.UsedBytes() + live.lent_bytes <= self_.info.memory_bytes / 8 * 7) break;
+    if (live.HasEnded(generation)) unclaimed_.TakeOutOfMemory(generation);
   }
-  store_.LendAtOnce(state_.lent_bytes());
+  store_.LendAtOnce(live.lent_bytes);
 }
 
 void Keeper::RecheckAll() { StartOver(true); }

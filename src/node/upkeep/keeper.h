@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/recovery/live_steps.h"
 #include "node/slack.h"
 #include "node/upkeep/auditor.h"
 #include "node/upkeep/flash_prefetch.h"
@@ -20,8 +21,9 @@ class Keeper {
 
   // The ledger is about to take so much of the arena's memory.
   void ExpectLoan(std::uint64_t bytes);
-  // For a snapshot that is being unpacked. Ended steps leave memory, as far as its loan needs that.
-  void LendEndedSteps();
+  // For a snapshot that is on its way, or being unpacked. The steps that it has ended leave memory,
+  // as far as its loan needs that.
+  void LendEndedSteps(const core::LiveSteps& live);
   [[nodiscard]] std::shared_ptr<const void> LendForMessage(std::uint64_t bytes) {
     return room_.LendForMessage(bytes);
   }

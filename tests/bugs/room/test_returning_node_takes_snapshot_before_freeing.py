@@ -1,17 +1,13 @@
-"""A node that crashed while it was full passes --memory as it starts again, if its steps have been
-released and the ledger has borrowed their room for long declarations.
-
-Cause: it learns which steps have ended from the snapshot, so it holds their fragments until it has
-received all of that and decoded its records.
+"""A node that crashed while it was full keeps within --memory as it starts again, though its steps
+have been released and the ledger has borrowed their room for long declarations.
 """
 
 import os
 
-from lab import MIB, Lab, declaration, expect, filled, open_bug
+from lab import MIB, Lab, declaration, expect, filled
 from lab.memory import fill_with_data, peak_of
 
 
-@open_bug("returning_node_takes_snapshot_before_freeing", by_chance=True)
 def test_returning_node_takes_snapshot_before_freeing(lab: Lab, trigger: bool) -> None:
     cluster = lab.nodes(3, "--memory", "256MiB")
     cluster.start_all()
