@@ -30,6 +30,8 @@ constexpr std::uint64_t kIdleBytesPerS = 8 * kMiB;
 constexpr std::size_t kLeastPlausibleSick = 3;
 constexpr std::size_t kDomainsPerSickOne = 64;
 constexpr int kStandOutFactor = 3;
+// Complaints that go on for longer are of no passing peak.
+constexpr Duration kLongestPeak = 3s;
 
 Duration HoldOf(const wire::Verdict& verdict) {
   return kHolds[std::min<std::size_t>(verdict.relapses, kHolds.size() - 1)];
@@ -46,7 +48,7 @@ SlowNodePolicy::SlowNodePolicy(const core::Overview& state, std::uint64_t term,
       began_at_(now),
       shunning_(std::move(earlier)) {
   for (const wire::Verdict& verdict : shunning_.verdicts) {
-    records_[verdict.node.node] = {verdict, now};
+    records_[verdict.node.node] = {verdict, now, now};
   }
 }
 
@@ -90,7 +92,7 @@ bool SlowNodePolicy::Review(const StepTimes& steps, Instant now) {
 
   // A new process starts with a clean record.
   std::erase_if(records_, [&](const auto& entry) {
-    const auto& [verdict, sick_at] = entry.second;
+    const auto& [verdict, sick_at, sick_since] = entry.second;
     const core::Node* node = state_.FindNode(verdict.node);
     return node == nullptr || !OnTrial(verdict.node.node, now) || node->removed ||
            now - sick_at > HoldOf(verdict) + kProbation;
@@ -114,6 +116,21 @@ std::vector<Receipt> SlowNodePolicy::Unreachable(Instant now) const {
     }
   }
   return nodes;
+}
+
+bool SlowNodePolicy::MayBeOnlyLoad(NodeId node, Instant now) const {
+  const auto found = records_.find(node);
+  if (found == records_.end()) return false;
+  const Record& record = found->second;
+  if (record.verdict.ailment == Ailment::kSilent ||
+      record.sick_at - record.sick_since >= kLongestPeak) {
+    return false;
+  }
+  const auto is_late_too = [&](const wire::Vitals& vitals) {
+    return 2 * kStarvedPart * vitals.lateness >= record.verdict.wait;
+  };
+  const bool others_were_shunned = records_.size() > 1;
+  return others_were_shunned || Most(is_late_too, now);
 }
 
 bool SlowNodePolicy::Talks(NodeId node, Instant now) const {
@@ -217,7 +234,8 @@ void SlowNodePolicy::Convict(const wire::Verdict& finding, Instant now) {
   const auto [entry, first] = records_.try_emplace(finding.node.node);
   const wire::Verdict before = entry->second.verdict;
   const bool anew = before.ailment == Ailment::kNone;
-  entry->second = {finding, now};
+  const bool goes_on = !anew && before.ailment != Ailment::kMending;
+  entry->second = {finding, now, goes_on ? entry->second.sick_since : now};
   entry->second.verdict.relapses = before.relapses + (anew && !first ? 1 : 0);
   if (!anew) return;
   spdlog::warn("node {} is shunned: {}", finding.node.node,

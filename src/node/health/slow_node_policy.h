@@ -31,6 +31,8 @@ class SlowNodePolicy {
   // Nodes whose heartbeats go on, though their data has been out of reach for as long as a dead
   // node's would be.
   [[nodiscard]] std::vector<Receipt> Unreachable(Instant now) const;
+  // Whether the node's slowness may be a passing peak of a load that all of them feel.
+  [[nodiscard]] bool MayBeOnlyLoad(NodeId node, Instant now) const;
 
  private:
   struct Testimony {
@@ -43,7 +45,8 @@ class SlowNodePolicy {
   };
   struct Record {
     wire::Verdict verdict;
-    Instant sick_at;  // When the complaints last sufficed.
+    Instant sick_at;       // When the complaints last sufficed,
+    Instant sick_since{};  // and since when they had without a break.
   };
 
   [[nodiscard]] bool Talks(NodeId node, Instant now) const;

@@ -210,14 +210,16 @@ void Leader::Steer() {
   member_.Steer(candidates, core::VoterLosses(state_), self_.loop.Now());
 }
 
-// A verdict is on the data port. If this leader's entries commit far sooner than that answers, the
-// queue is of its data threads, and neither on its link nor for its control thread.
+// Load would follow the lead to the next node. And a verdict is on the data port: if this leader's
+// entries commit far sooner than that answers, the queue is only that of its data threads.
 bool Leader::IsTooSlowForOffice(NodeId node) const {
   const Instant now = self_.loop.Now();
   const wire::Verdict verdict = slow_nodes_.shunning().On(node);
   if (verdict.ailment == Ailment::kNone || now < sending_until_) return false;
+  if (node != self_.id()) return true;
+  if (slow_nodes_.MayBeOnlyLoad(node, now)) return false;
   const bool runs = verdict.ailment == Ailment::kSlowLink || verdict.ailment == Ailment::kMending;
-  return node != self_.id() || !runs || !commits_.IsUnder(verdict.wait / kUnhinderedPart, now);
+  return !runs || !commits_.IsUnder(verdict.wait / kUnhinderedPart, now);
 }
 
 }  // namespace sluice::node

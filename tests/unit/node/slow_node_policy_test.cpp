@@ -74,6 +74,23 @@ TEST_F(SlowNodePolicyTest, BlamesTheProcessorIfTheNodesOwnWorkIsLate) {
   EXPECT_EQ(AfterComplaintsOf(4), Ailment::kStarved);
 }
 
+TEST_F(SlowNodePolicyTest, TakesSlownessAmongLateNodesForLoadUntilItHasLasted) {
+  Heartbeats({.lateness = 20ms}, {});
+  ASSERT_EQ(AfterComplaintsOf(4), Ailment::kStarved);
+  EXPECT_FALSE(slow_nodes_.MayBeOnlyLoad(kAccused, now_));
+  for (const Instant began = now_; now_ - began < 4s; now_ += kComplaintPeriod) {
+    Heartbeats({.lateness = 20ms}, {.lateness = 5ms});
+    ASSERT_EQ(AfterComplaintsOf(4), Ailment::kStarved);
+    EXPECT_EQ(slow_nodes_.MayBeOnlyLoad(kAccused, now_), now_ - began < 3s);
+  }
+}
+
+TEST_F(SlowNodePolicyTest, TakesNoSilenceForLoad) {
+  Heartbeats({.lateness = 20ms}, {.lateness = 20ms});
+  ASSERT_EQ(AfterComplaintsOf(4, /*silent=*/true), Ailment::kSilent);
+  EXPECT_FALSE(slow_nodes_.MayBeOnlyLoad(kAccused, now_));
+}
+
 TEST_F(SlowNodePolicyTest, ExcusesANodeThatIsFarBusierThanTheRest) {
   Heartbeats({.burst_bytes_per_s = kGiB}, {.burst_bytes_per_s = 100 * kMiB});
   EXPECT_EQ(AfterComplaintsOf(4), Ailment::kNone);
