@@ -21,7 +21,7 @@ Each fix was given to a model that had not written it, for about half an hour. W
 
 None of these has a test yet.
 
-- **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. `HeldThread.CostsTheLeaseIfItIsTheKeeperAndIsBlocked` shows it every time, and fails once it is mended.
+- **While the thread that keeps the leases is itself held up, nobody renews,** and a live rank can be called lost. That is the starved rank's bug. `HeldThread.CostsTheLeaseIfItIsTheKeeperAndIsBlocked` shows it for a keeper that is blocked. For one that waits for a core, [its neighbours now renew](starved-hosts.md#leases).
 
 ## From 30,000 new seeds
 

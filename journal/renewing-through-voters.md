@@ -71,7 +71,7 @@ Now, once a turn has lasted 0.5 to 0.75 s, the keeper calls the voters on a loop
 `HeldThread.CostsAProducerNoLease` holds a turn for two leases. It gave `producer_lost` with the new calls switched off, and passed 10 of 10 with them.
 
 These renewals do not say that the rank is putting. If they did, a put that hung on its own memory would keep its readers waiting for ever. So in the fifth row of
-[the starved rank's trial](site-limits.md#threads) the step turns incomplete, in 3 of 3 runs before and 3 of 3 after. Nobody renews while the keeper itself is held. [A thread for that](bugs/starved_rank_is_called_incomplete.md) was tried.
+[the starved rank's trial](site-limits.md#threads) the step turns incomplete, in 3 of 3 runs before and 3 of 3 after. Nobody renewed while the keeper itself was held. [A thread for that](bugs/starved_rank_is_called_incomplete.md) was tried, and [neighbours now do it](starved-hosts.md#leases).
 Shorter turns were no cure, since a thread can lose its core in a turn of any length.
 
 ## Options

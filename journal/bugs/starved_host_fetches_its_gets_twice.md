@@ -1,17 +1,13 @@
 # starved_host_fetches_its_gets_twice
 
-**Found by** a model, testing release 0.6.0.
+**Found by** a model, tracing why hosts at full size received their gets' bytes several times.
 
-**How it showed.** With no fault, a host receives what its readers ask for about once. No numbered promise says so, but the goals for a whole step
-need it (where-the-time-goes.md). The host should receive 1.03 times those bytes, as it does with a core to itself. When its ranks share the core with
-busy programs, it receives 1.3 to 1.7 times as many. `Line::Ticket::Look` in transfer/combining/line.cpp takes a carrier for silent after 80 ms of
-wall time, though it only waits for the core. The first rider takes the load over and fetches it again. If that one is late too, each rider fetches
-its share a third time.
+**How it showed.** With no fault, a host that was short of CPU received up to 2.5 times what its readers asked for.
 
-**Cause.** Not traced.
+**Cause.** Riders left a carrier after 80 ms of wall time, though it only waited for the core. Carriers also dropped their loads for their own waits.
 
-**Fix.** **Open.** The rule that its finder proposes: time in which the awaited thread is runnable is not silence. Nothing was tried.
+**Fix.** Riders [ask the kernel](../starved-hosts.md), and a standstill counts only time awake.
 
-**Test.** `test_starved_host_fetches_its_gets_twice`, which is expected to fail.
+**Tests.** `test_starved_host_fetches_its_gets_twice`, `CombinedGets.ReadersThatWaitForACoreFetchTheirBytesOnce`, `VigilTest` and `NeighboursTest`.
 
-**Cost.** None.
+**Cost.** A carrier that gets no core, while its riders do, holds them for up to 1.3 s, where it was 80 ms.

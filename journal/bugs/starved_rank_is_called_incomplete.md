@@ -1,6 +1,6 @@
 # starved_rank_is_called_incomplete
 
-**Open in part.** **Found by** a model, testing writers.
+**Open for a rank that has no neighbour.** **Found by** a model, testing writers.
 
 **How it showed.** Readers got `incomplete` for a rank whose non-blocking put was under way on a crowded core.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Such a renewal is marked as bare. A rank's time is judged only up to its last full one, while its lease holds.
 
-**Cost.** Programs must be linked again. A rank that cannot even send spare renewals for 2 s is still taken for dead, so the test still fails in some runs.
+**Cost.** Programs must be linked again. A rank that could not even send spare renewals for 2 s was still taken for dead. The next paragraphs are what was tried for that, and the last fix follows them.
 
 **Can it be fixed?** A review held that it cannot, since a rank that sends nothing looks dead. A second model, which wrote none of this, disagrees for the test's case.
 It ran the test's load six times for 40 s, beside a process that had the rank's core and priority, and woke every 250 ms. Three runs gave `incomplete`, but that process never
@@ -38,4 +38,7 @@ A connection that stays open would be cheaper still, but a voter has places for 
 and the fifth promise demands a report of that one. So waiting on it would turn a false report into a hang. To see what the report costs, a rank was stopped between two puts of a step
 until its reader got `incomplete`, three times. Each time the rank woke and finished, the same reader then got the step whole, and the stream ended cleanly. Nothing is lost unless the reader gives the step up.
 
-**Tests.** `HeldThread.CostsAProducerNoLease`, and `test_starved_rank_is_called_incomplete`, which may fail.
+**The second fix.** That check was wrong about the evidence. The kernel also says whether a thread is runnable, which none of a stopped or frozen process is. So another client of the host [sends the renewals](../starved-hosts.md#leases).
+The test passed three runs of three, on a busy machine. It stays marked, since its one neighbour is its reader, which has to get a core too.
+
+**Tests.** `HeldThread`, `HostVoice.RanksThatOnlyWaitForACoreAreNotBlamedUntilTheyStop`, and `test_starved_rank_is_called_incomplete`, which may fail.
