@@ -75,6 +75,9 @@ class Channel {
   // Those that are ready to leave, and queue for this host's network card. None once the kernel has
   // nothing left to send or to send again.
   [[nodiscard]] virtual std::optional<std::size_t> BytesAtCard() const { return std::nullopt; }
+  // Whether the peer has all that was sent and would take more, but the queue of this host's card
+  // had no room for the next packet. The kernel tries again twice a second.
+  [[nodiscard]] virtual bool RefusedByCard() const { return false; }
   // Grows whenever the kernel finds that a packet was lost, in either direction.
   [[nodiscard]] virtual std::uint64_t Losses() const { return 0; }
   // When the bytes last received reached this machine, which may be well before they were read.

@@ -40,6 +40,7 @@ class RacingChannel final : public Channel {
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
     return leader().BytesAtCard();
   }
+  [[nodiscard]] bool RefusedByCard() const override { return leader().RefusedByCard(); }
   [[nodiscard]] std::uint64_t Losses() const override { return leader().Losses(); }
   [[nodiscard]] Instant LastArrival() const override { return leader().LastArrival(); }
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return leader().ReceivedBytes(); }

@@ -76,6 +76,22 @@ Address LocalAddress(const Descriptor& socket) { return AddressFrom(&getsockname
 
 Address PeerAddress(const Descriptor& socket) { return AddressFrom(&getpeername, socket); }
 
+// A full queue makes TCP reduce its window, which a firewall or a lost route does not.
+bool WasRefusedByCard(const Descriptor& socket) {
+  // The C library's tcp_info ends before the bytes not sent and the peer's window.
+  struct {
+    tcp_info known;
+    std::array<std::byte, 144 - sizeof(tcp_info)> skipped;
+    std::uint32_t not_sent;
+    std::array<std::byte, 80> skipped_too;
+    std::uint32_t peers_window;
+  } info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.known.tcpi_ca_state == TCP_CA_CWR && info.known.tcpi_unacked == 0 &&
+         info.not_sent > 0 && info.peers_window >= info.known.tcpi_snd_mss;
+}
+
 std::uint64_t LossesOf(const Descriptor& socket) {
   // The C library's tcp_info ends before the count of packets that arrived out of order.
   struct {

@@ -31,6 +31,8 @@ using Endpoints = Result<std::vector<Endpoint>>;  // Never an empty list.
 [[nodiscard]] Address PeerAddress(const Descriptor& socket);
 // As Channel::Losses.
 [[nodiscard]] std::uint64_t LossesOf(const Descriptor& socket);
+// As Channel::RefusedByCard.
+[[nodiscard]] bool WasRefusedByCard(const Descriptor& socket);
 
 // Non-blocking and close-on-exec. It sends without delay and fails after 30 s of silence from the
 // peer's machine. The sockets that it accepts inherit those two options.

@@ -26,6 +26,7 @@ class TcpChannel : public Channel, private Watcher {
   [[nodiscard]] std::size_t UnsentBytes() const override { return unsent_.bytes(); }
   [[nodiscard]] std::size_t UndeliveredBytes() const override;
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override;
+  [[nodiscard]] bool RefusedByCard() const override { return socket_ && WasRefusedByCard(socket_); }
   [[nodiscard]] std::uint64_t Losses() const override { return LossesOf(socket_); }
   [[nodiscard]] Instant LastArrival() const override;
   [[nodiscard]] std::uint64_t ReceivedBytes() const override { return received_bytes_; }

@@ -146,6 +146,7 @@ class GuardedChannel final : public io::Channel, private io::Receiver {
   [[nodiscard]] std::optional<std::size_t> BytesAtCard() const override {
     return inner_->BytesAtCard();
   }
+  [[nodiscard]] bool RefusedByCard() const override { return inner_->RefusedByCard(); }
   [[nodiscard]] std::uint64_t Losses() const override { return inner_->Losses(); }
   [[nodiscard]] Instant LastArrival() const override { return inner_->LastArrival(); }
   [[nodiscard]] Address Peer() const override { return inner_->Peer(); }

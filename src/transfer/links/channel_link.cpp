@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/periods.h"
 #include "io/jam.h"
 #include "io/shortage.h"
 
@@ -13,6 +14,9 @@ namespace {
 constexpr std::size_t kMaxSent = wire::kMaxReadsInFlight / 2;
 // To ask about losses costs a system call, which a quicker request is spared.
 constexpr Duration kLeastLossyTrip = 1ms;
+// A node owes nothing while this host's own card drops what it is to answer. That time still counts
+// a little, since the queue may be this node's alone, and never drain.
+constexpr int kLeniencyToRefused = 16;
 
 }  // namespace
 
@@ -95,6 +99,9 @@ Duration ChannelLink::Listen(Duration awake) {
   if (silence_.length() >= io::kLeastJam && channel_ && io::WaitsAtCard(*channel_)) silence_.End();
   if (const io::QueueDelay* const delay = observer_.addresses().delay())
     awake = excuse_.Deduct(awake, delay->At(loop_.Now()));
+  if (silence_.length() >= kLeastSilence && channel_ && channel_->RefusedByCard()) {
+    awake /= kLeniencyToRefused;
+  }
   silence_.Listen(channel_.get(), awake);
   const auto leaving = FirstLeaving();
   for (const auto first : {leaving, FirstLanding()}) {
