@@ -99,7 +99,16 @@ A third run, with a sixteenth of a core, met a load of 590 and did not finish. A
 
 **What it costs large puts.** If another node can take the fragment, nothing. Otherwise the put is sent again in narrower stripes. 0.6.0 did that too once its own patience ran out, so only a node that is reported silent and is back
 within that patience costs a new repeat. A try of many stripes that has lasted 4 s still waits for a single silent node, until that is declared dead.
-LARGE
+
+These are simulated puts of 64 MiB at 1 Gbit/s, in ms. A node pauses after 400 ms. The runs with no report stand for 0.6.0, which left the fragment where it was.
+
+| Nodes | Calm | Back after 120 ms: no report; reported after 100 ms | Gone for good: likewise |
+|---|--:|---|---|
+| 4, so one is spare | 807 | 812; 812 | 812; 812 |
+| 3 | 807 | 831; **1,576** | 1,636; 1,576 |
+| 6, of which one is down | 672 | 672; **1,219** | 1,279; 1,219 |
+
+A real report takes about 250 ms, by when a client with the least patience has given up anyway. So the bold cases need one that load has made more patient.
 
 ## The other timers
 
