@@ -8,6 +8,8 @@
 
 #include <filesystem>
 
+#include <boost/container/flat_map.hpp>
+
 #include "io/doorbell.h"
 #include "io/huge_pages.h"
 #include "io/shared_segment.h"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr const char* kFolder = "/dev/shm";
 constexpr int kMostTries = 100;
+constexpr Duration kSightingLife = 2ms;
 constexpr std::uint64_t kMuchUseBytes = 4 * kMiB;
 
 std::string Prefix() { return fmt::format(".sluice-flow-{}-", geteuid()); }
@@ -97,9 +100,18 @@ class HostNeighbours final : public Neighbours, private Watcher {
   [[nodiscard]] Bell own_bell() const override { return bell_.name(); }
   void Ring(Bell bell) override { bell_.Ring(bell); }
   [[nodiscard]] Thread own_thread() const override { return OwnThread(); }
+  // A get has up to 16 shares, whose few carriers are asked after at the same moment.
   Sighting Sight(Thread thread) override {
+    const Instant now = loop_.Now();
+    if (now - sighted_at_ > kSightingLife) {
+      runnable_.clear();
+      sighted_at_ = now;
+    }
+    if (const auto known = runnable_.find(thread); known != runnable_.end()) return known->second;
     const Descriptor* const record = bell_.RecordOf(thread);
-    return record != nullptr ? SightByRecord(*record) : SightByNumber(thread);
+    const Sighting sighting = record != nullptr ? SightByRecord(*record) : SightByNumber(thread);
+    if (sighting.state == Sighting::State::kRunnable) runnable_.emplace(thread, sighting);
+    return sighting;
   }
 
  private:
@@ -116,6 +128,8 @@ class HostNeighbours final : public Neighbours, private Watcher {
   SharedSegment shared_;
   ByteSpan memory_;
   io::Thread enlarger_;
+  boost::container::flat_map<Thread, Sighting> runnable_;
+  Instant sighted_at_;  // None of those is older.
 };
 
 }  // namespace
