@@ -305,3 +305,27 @@ At the medians, one call stalls 5.4 ms in both builds, and blocking puts 489. Ad
 | Adds cost at most 1.2 times one call | Stall 1.51, 1.16, 1.23, 1.13, 1.32, 1.54 | 1.27 | Missed |
 | | The nodes' CPU 1.26, 1.07, 1.07, 1.17, 1.20, 1.04 | 1.12 | Met at the median |
 | Blocking puts are 3 times as fast as in 0.5.0 | 1.02, 0.99, 0.94, 0.96, 1.09, 1.04 | 1.00 | Missed |
+
+## Traced for 0.7.0
+
+Two series ran on quiet virtual machines of 32 EPYC cores, with release builds and [switches](alternatives/flow/passing-reads-and-lanes-switches.patch). Every run verified. Both came before combined puts. **One loss was none, and the others stay.**
+
+**The read after one call has lost nothing.** In nine runs each, with the ways in three orders, 0.5.0 took 8.0 to 10.0 ms, with a median of 8.75. The new build took 7.5 to 10.9, and 8.58.
+Four fifths of it is the reader's own CPU, and that varies from 6.0 to 9.5 ms between runs of one build. Faults, sleeps and the nodes' CPU are alike, and unoptimised builds of 0.5.0 and 0.6.0 spend the same CPU on it. So the 29% was most likely that spread.
+
+**`lockstep` and `tiny`** ran in shuffled order. These are steps a second. The third round's cores waited 34 s for their host, and the others' 1 s, so the medians are of the first two.
+
+| | Each run of the first two rounds | Median | The third round |
+|---|---|--:|---|
+| `lockstep`, 0.5.0 | 81.8, 81.9, 80.9, 81.2, 81.5, 80.5 | 81.4 | 81.0, 73.2, 72.3 |
+| Now | 74.7, 77.7, 78.2, 78.7, 78.7, 75.8 | 78.0 | 77.0, 68.1, 65.5 |
+| Up to 1 MiB of reads a turn pass the outlet, if its thread has stored nothing for 1 ms | 73.7, 77.2, 78.8, 78.5, 77.9, 78.4 | 78.2 | 75.7, 63.4, 63.9 |
+| Up to 8 MiB, after 0.2 ms | 79.6, 80.8, 78.7, 78.9, 79.6, 79.7 | 79.6 | 78.2, 74.6, 68.7 |
+| `tiny`, 0.5.0 | 203 to 225, in 12 | 213 | 176 to 202 |
+| 0.6.0 | 175 to 219 | 204 | 153 to 204 |
+| Now | 186 to 210 | 199 | 155 to 195 |
+
+- `lockstep` is 4% slower, and stalls no longer. The bolder switch wins half of that back, but only by letting a put wait behind 8 MiB of replies, which is what [the outlet](puts-first.md) is there to prevent. It was not kept, and its cost to puts was not measured.
+- `tiny` is 2.5% slower than in 0.6.0, within the spread, and 6.5% slower than in 0.5.0. A profile against 0.6.0's shows no one cause. The loop's look at its first timers, and the keeper's note of each turn, are each half a percent of the programs' time.
+
+[Lanes on fast hosts](lanes.md#fast-hosts-again) have their own page.

@@ -78,6 +78,22 @@ In that series the capped row's get took 297, 291 and 296 ms with pings after 40
 
 [To discard a survey of the pace that lasts over twice its time](alternatives/flow/surveys-and-repair.patch) gave the first row 357 ms before and 292 with lanes, in one run each. A put beside readers behind an uplink then took 246 ms against 234. That is too little evidence for either, so it was not kept.
 
+## Fast hosts again
+
+For 0.7.0, one host of 25 Gbit/s with 64 readers ran on quiet machines, with [switches](alternatives/flow/passing-reads-and-lanes-switches.patch). Each figure is one run's median of 12 steps, and every run verified.
+
+| | Get, ms | Thousands of packets a step | Segments sent again |
+|---|---|--:|--:|
+| One lane | 42, 44, 44 | 27 | 260 to 300 |
+| **Eight** | 43, 49, 49 | 17 | 510 to 640 |
+| With bundles of at most 256 KiB, in place of 1 MiB | 41, 41, 40 | 18 | 440 to 570 |
+| Of 128 KiB | 45, 41, 41 | 19 | 430 to 450 |
+| 256 KiB only for loads of lanes, on a later commit and another machine | 53, 63, 43 | 17 | 560 to 660 |
+
+In the first series the loss was 11%, where it had been 50%, and smaller bundles seemed to cure it. The last row does not bear that out, so they were not kept. It had no run of the others beside it.
+Runs and their worst gets lie about 20 ms apart, which is the least timeout for a lost packet. So the likely cause is still loss at the switch, which lanes double and bundles hardly change.
+One lane for a host that moves over 800 MB/s would end it. That was not built: the host's ranks must agree on it, and it would give up the gain at 100 Gbit/s.
+
 ## Attacks on real processes
 
 Up to 12 reader processes with 15 to 160 threads in all read columns, strides and index lists through a link of 60 to 600 Mbit/s, from 63 to 129 nodes, and compared every value. Steps were raw or packed, with one parity or two.

@@ -31,6 +31,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [flow/first-step-switches.patch](flow/first-step-switches.patch) | `768703e` | [first-step](../first-step.md) |
 | [gap-between-batches.patch](gap-between-batches.patch) | `7c6b064` | [scale](../scale.md) |
 | [flow/surveys-and-repair.patch](flow/surveys-and-repair.patch) | `e1cc6f5` | [lanes](../lanes.md), [queues-beyond-the-host](../queues-beyond-the-host.md) |
+| [flow/passing-reads-and-lanes-switches.patch](flow/passing-reads-and-lanes-switches.patch) | `24ebfed` | [cost-of-0.6.0](../cost-of-0.6.0.md#traced-for-070), [lanes](../lanes.md#fast-hosts-again) |
 | [flow/later-pings.patch](flow/later-pings.patch) | `c988e37` | [lanes](../lanes.md) |
 | [hosts/combined-puts.patch](hosts/combined-puts.patch) | `d4da535` | [combined-puts](../combined-puts.md) |
 | [hosts/waits-before-offering.patch](hosts/waits-before-offering.patch) | `d4da535`, after the patch above | [combined-puts](../combined-puts.md) |
