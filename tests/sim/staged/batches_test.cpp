@@ -3,6 +3,7 @@
 
 #include "client/writing/draft.h"
 #include "client/writing/put_buffer.h"
+#include "core/ledger.h"
 #include "sim/staged/user.h"
 
 namespace sluice::sim {
@@ -50,6 +51,14 @@ class Batches : public testing::Test {
     test::Must(user_.Wait(user_.Start(User::kPatience, &client::Session::Get, open, targets)));
     for (std::size_t at = 0; at < values.size(); ++at) ASSERT_EQ(values[at], at / kCells % 251);
     user_.Release(open);
+  }
+  bool IsCommitted(Step step) {
+    return std::ranges::any_of(users_.cluster.machines(), [&](const Machine& machine) {
+      const core::State& state = machine.node->ledger().state();
+      const core::Stream* stream = state.FindStream("s");
+      const core::StagedStep* staged = stream != nullptr ? state.FindLive(*stream, step) : nullptr;
+      return staged != nullptr && staged->complete();
+    });
   }
   std::uint64_t Messages() {
     std::uint64_t messages = 0;
@@ -124,7 +133,8 @@ TEST_F(Batches, TheySucceedThoughTheirStepIsForgottenBeforeTheAnswerComes) {
     for (Step later = 1; later <= kLaterSteps; ++later) user_.Put(writer_, step + later);
     const auto puts = StartAll(step);
     int left = events;
-    std::ignore = users_.world.RunUntil([&] { return left-- == 0; }, 1s);
+    // Other events come in between, so a count alone could pass over the moment that is sought.
+    std::ignore = users_.world.RunUntil([&] { return left-- == 0 || IsCommitted(step); }, 1s);
     ASSERT_FALSE(puts.front()->call.done());
     for (const Machine& node : users_.cluster.machines()) network.Cut(node.address, user_.host());
     const auto free_all = [&] {
