@@ -13,6 +13,7 @@ from .record import NO_ANSWER, RETRYABLE, Call, Event, Record
 
 UNKNOWN = frozenset({NO_ANSWER, *RETRYABLE})
 FATAL = frozenset({"voters", "disks"})  # Even to the steps on flash.
+LEAST_LEAP = 10_000  # Of the first rewind after the ledger may have lost entries.
 
 
 class Era(NamedTuple):
@@ -242,8 +243,10 @@ class Model:
         numbers = self._opened.number
         if self._disasters.maybe(Era(0, 0), era, "disks"):  # Rewinds may have gone with them.
             numbers = range(numbers.stop)
-        if "attempt" in call.details and call.details["attempt"] not in numbers:
-            yield f"{call}, as attempt {call.details['attempt']}, not one in {numbers}"
+        number = call.details.get("attempt", numbers.start)
+        may_have_leapt = numbers.stop > 1 and self._disasters.maybe(Era(0, 0), era)
+        if number not in numbers and not (may_have_leapt and number >= LEAST_LEAP):
+            yield f"{call}, as attempt {number}, not one in {numbers}"
 
     def _succeed(self, call: Call, era: Era) -> Iterator[str]:
         step = call.details.get("step", 0)
