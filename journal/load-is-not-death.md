@@ -44,6 +44,7 @@ to 300 ms for one tick in every 10 s. And a watcher hung up after 1 s on a node 
 had 1, 6 and 3, and each that I then saw in a log was a handover: every node at its quota is found slow in its turn. The one change of a run at a
 quarter of the full size was a handover too. If other nodes are late or have lately been shunned, complaints must now last 3 s first. A leader whose
 entries commit three times as fast as its data port answers stays in any case. A sick leader among healthy nodes leaves as soon as before.
+The quiet machine then had no change in three runs.
 
 ## What is left
 

@@ -85,21 +85,25 @@ and sees every walk, but takes 10 µs an instruction, and works only on x86-64.
 ## The targets
 
 [at_the_limits.py](../bench/at_the_limits.py) ran three times on a quiet machine of 32 cores, with its four cases side by side on cores of their own.
-The case of streams failed there, by a mistake in the script, and ran later on a busy machine. Those for 0.6.0 are a tester's figures.
+The figures for 0.6.0 are a tester's, from a busy machine.
 
 | | 0.6.0 | Target | Now |
 |---|---|---|---|
-| The nodes' CPU for a step behind 10,000 steps, over that with none | 35 to 70 | 2 | 0.97 to 0.99 |
-| The same among 1,000 waiting streams | | 2 | 1.1 to 1.3, on the busy machine |
-| Another stream's median put behind 50,000 steps with 1,024 waiting readers, over its calm one | A minute, at 20,000 | 3 | 0.67 to 0.85 |
-| Its slowest put, of thousands | | | 243 to 292 ms. **Missed,** against 3 ms when calm |
-| The median beside as many waiting streams as the nodes admit | A minute | 3 | 1.6 and 2.2, beside 3,009, on the busy machine |
-| Its slowest put | | | 1.2 and 1.7 s. **Missed.** An early run beside 1,500 had one of 19 s, which did not repeat and is not traced |
-| A node's peak, over `--memory` | 3.2 | 1 | 0.95 to 0.97 |
-| A step of 1,280 ranks on one core, over one of 640 | 15 | 3 | 2.2 to 2.4 |
+| The nodes' CPU for a step behind 10,000 steps, over that with none | 35 to 70 | 2 | 0.94 to 0.99 |
+| The same among 1,000 waiting streams | | 2 | 1.2 |
+| Another stream's median put behind 50,000 steps with 1,024 waiting readers, over its calm one | A minute, at 20,000 | 3 | 0.9 to 1.0 |
+| Its slowest put | | | 130 to 300 ms, against 3 when calm. **Missed** |
+| The median beside as many waiting streams as nodes of 256 MiB admit, which is 3,009 | A minute | 3 | 190. **Missed** |
+| Its slowest put | | | 1.7 s. **Missed** |
+| A node's peak, over `--memory` | 3.2 | 1 | 0.94 to 0.99 |
+| A step of 1,280 ranks on one core, over one of 640 | 15 | 3 | 2.1 to 2.4 |
 
-A ratio under 1 comes from busy nodes, which poll and need no waking. The slowest put behind the backlog was not traced. Every node encodes and hashes
-the whole ledger now and then, in one turn, which is the likely cause. Deaths and leaders have [their own page](load-is-not-death.md).
+The figures for streams are of one run. I had allowed each run 85 s, and the other two had not finished their puts by then. On a busy machine that
+median was only 1.6 and 2.2, perhaps because the waiting clients repeated their calls less often. The first item below is the likely cause, by a profile
+from there, and no fix was built. One early run beside 1,500 streams had a put of 19 s, which did not repeat and is not traced.
+
+The slowest put behind the backlog is not traced either. Every node encodes and hashes the whole ledger now and then, in one turn, which would fit.
+Deaths and leaders have [their own page](load-is-not-death.md).
 
 ## What still grows
 
