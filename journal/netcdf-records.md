@@ -63,12 +63,12 @@ The file goes last, so a closer that is ended in the middle of its own seal leav
 |---|---|
 | Any that was closed outside an exception or handler | A model that closes its files and aborts, in a script that ignores that, would deliver half a record with exit code 0 |
 | Any, unless its process exited with an error | The same for `abort()` and for crashes |
-| That of a process which lives, or was ended by SIGTERM | **Chosen.** That signal comes from outside. If it is a time limit, the command fails too |
+| That of a process which lives, or was ended by SIGTERM | **Chosen.** That signal comes from outside. If it is a time limit, the command fails too. [A rank of an MPI job](bugs/aborted_mpi_job_delivers_half_a_record.md) is left out, since that is how its job aborts |
 
 Only a parent learns how a process died. So one that withholds a record, and has left SIGTERM at its default, gets a handler that writes one byte and raises the signal again.
 A POSIX lock on the same file shows that it lives, also to other hosts, and forked children do not inherit it.
 
-Readers wait while the closer lives. After its end they get `incomplete` in ten minutes, unless the command has ended or opened the file by then.
+Readers wait while the closer lives. After its end they get `incomplete` in ten minutes, unless the command has ended or opened a matching file by then.
 
 ## MITgcm's first record
 

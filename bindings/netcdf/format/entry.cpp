@@ -12,6 +12,7 @@
 #include "format/format.h"
 #include "format/pnetcdf.h"
 #include "layer/unwinding.h"
+#include "layer/withheld.h"
 #include "settings/views.h"
 
 namespace sluice::netcdf {
@@ -98,7 +99,12 @@ int Divert(const sluice_netcdf_call& call, Place place) {
 }
 
 // None unless it opens a stream or an archive by its name.
-std::optional<int> EnterView(const sluice_netcdf_call& call, Process& process) {
+std::optional<int> EnterView(const sluice_netcdf_call& call, Process& process, bool is_in_failure) {
+  if (const auto named = SourcesNamed(call.path); named && !named->stream.empty()) {
+    if (!is_in_failure) process.GoOn();
+    if (const Status whole = DeliverWithheldOf(process, named->stream); !whole)
+      return Failed(call.path, whole.error());
+  }
   const auto connect = [&] {
     return process.Connected().map([](const Client* client) { return *client; });
   };
@@ -151,7 +157,8 @@ int Enter(const sluice_netcdf_call& call) {
   const auto access = call.creates                  ? Place::Access::kCreate
                       : (call.mode & NC_WRITE) != 0 ? Place::Access::kChange
                                                     : Place::Access::kRead;
-  if (const std::optional<int> status = call.creates ? std::nullopt : EnterView(call, **process))
+  if (const std::optional<int> status =
+          call.creates ? std::nullopt : EnterView(call, **process, is_in_failure))
     return *status;
   const fs::path path = AbsolutePathOf(call.path);
   Result<std::optional<Place>> place = Place::Of(**process, path, access);
@@ -165,7 +172,11 @@ int Enter(const sluice_netcdf_call& call) {
     return kSluiceNetcdfNotOurs;
   }
   if (is_in_failure) (*place)->NoteOpenedInFailure();
-  if (!is_in_failure) (*process)->GoOn();
+  if (!is_in_failure) {
+    (*process)->GoOn();
+    // The command's end tries again, and fails if it cannot.
+    std::ignore = DeliverAbandoned(**process);
+  }
   const int status = Divert(call, std::move(**place));
   if (diverting_process.exchange(::getpid()) == 0) ::on_exit(AtExit, nullptr);
   return status;

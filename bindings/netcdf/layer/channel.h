@@ -51,8 +51,9 @@ class Channel {
   [[nodiscard]] Result<Sight> Look() const;
   // For a leg that may put nothing.
   [[nodiscard]] Status CheckArchiveHasAll() const;
-  // The same, but only the launch's first process to ask looks.
-  [[nodiscard]] Status CheckOnceThatArchiveHasAll() const;
+  // If it has not, the launch fails, unless some process of it yet begins to put. The path and the
+  // pattern are the file's.
+  void TellOfGap(const std::string& path, const std::string& pattern) const;
 
   // The rest are as Outlet's.
   [[nodiscard]] Result<Step> Begin(const Start& start);
@@ -92,6 +93,8 @@ class Channel {
   [[nodiscard]] const std::string& launch() const;
   [[nodiscard]] Timeout patience() const;
   [[nodiscard]] Status RefreshNotes();
+  // Only the launch's first process to ask looks.
+  [[nodiscard]] Status CheckOnceThatArchiveHasAll() const;
   [[nodiscard]] Status Judge(const Sight& sight);
   [[nodiscard]] Result<Standing> StandingOf(const Notes& notes, const Sight& sight) const;
   [[nodiscard]] Result<Survey> SurveyTiles(const Sight& sight, std::uint32_t tiles) const;

@@ -13,6 +13,9 @@
 namespace sluice::netcdf {
 namespace {
 
+// In place of a process's name, since another may take the word back.
+constexpr const char* kTellerOfGaps = "gap in ";
+
 std::optional<std::uint64_t> TimeBitsOf(const Note& note) {
   return note.time ? std::optional(note.time->bits) : std::nullopt;
 }
@@ -399,6 +402,15 @@ Status Channel::CheckOnceThatArchiveHasAll() const {
       });
 }
 
+void Channel::TellOfGap(const std::string& path, const std::string& pattern) const {
+  const Status all = CheckOnceThatArchiveHasAll();
+  if (all) return;
+  std::string text = "got no record. Its stream stays open, since to end " + all.error().message;
+  // A mark that cannot be written spoils the launch.
+  std::ignore = process_.folder().Tell(
+      kTellerOfGaps, {address_.stream, path, pattern, Remark::Weight::kFailure, std::move(text)});
+}
+
 Model Channel::Siblings() const {
   return {address_.notes_folder, address_.stream, *client_, process_.settings()};
 }
@@ -442,6 +454,7 @@ Status Channel::Open(const Decision& decision) {
   if (!writer) return Fail(writer.error());
   writer_ = std::move(*writer);
   has_turn_ = true;
+  process_.folder().Unmark(kTellerOfGaps, address_.stream);
   in_doubt_.erase(std::ranges::lower_bound(in_doubt_, decision.stands_to), in_doubt_.end());
   standing_ = {decision.stands_to, Kinship::kLastLeg};
   if (address_.role == Address::Role::kFollower) {

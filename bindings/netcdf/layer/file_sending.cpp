@@ -288,9 +288,7 @@ void File::TellWhatIsUnsent() {
 // A leg with no record ends its stream too, and its success would say that the archive has all.
 void File::TellOfGapInArchive() {
   if (outlet_ == nullptr || has_begun_ || place_.access() != Place::Access::kChange) return;
-  if (const Status all = outlet_->channel().CheckOnceThatArchiveHasAll(); !all)
-    place_.TellOfFailure(
-        "gap", "got no record. Its stream stays open, since to end " + all.error().message);
+  outlet_->channel().TellOfGap(place_.stub().path, place_.rule().pattern);
 }
 
 void File::Abandon() {

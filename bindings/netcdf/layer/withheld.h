@@ -1,7 +1,8 @@
 // A record that was closed short, but in good order, waits until its program goes on. Any process
 // of the launch can show that, so the one that closed it leaves what the seal needs in the launch's
 // folder. That counts while it lives, or once it has been ended by SIGTERM, as a pool ends its
-// workers. It does not count after any other end, which may be that process's own failure.
+// workers. It does not count after any other end, which may be that process's own failure, nor
+// after SIGTERM for a rank of an MPI job, which is how that job's failure reaches it.
 #pragma once
 
 #include "io/descriptor.h"
@@ -56,5 +57,9 @@ class WithheldFile {
 // What other processes withhold of the file that has those notes, or of any.
 [[nodiscard]] Status DeliverWithheld(Process& process, const fs::path& notes);
 [[nodiscard]] Status DeliverAllWithheld(Process& process);
+// For a reader that names a stream, or a file for its stream.
+[[nodiscard]] Status DeliverWithheldOf(Process& process, const std::string& name);
+// What terminated processes have left, which would hold its room until the command ends.
+[[nodiscard]] Status DeliverAbandoned(Process& process);
 
 }  // namespace sluice::netcdf

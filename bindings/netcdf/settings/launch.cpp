@@ -138,9 +138,13 @@ Status LaunchFolder::Tell(const std::string& process, const Remark& remark) cons
   Status added = WriteItems(path_ / kRemarks / process, std::vector{remark}, Writing::kAppend);
   // Later ones would be hidden behind one that is cut short, and may be of real files.
   if (!added) Spoil();
-  std::error_code stays;
-  fs::remove(mark, stays);
+  Unmark(process, remark.topic);
   return added;
+}
+
+void LaunchFolder::Unmark(const std::string& process, const std::string& topic) const {
+  std::error_code stays;
+  fs::remove(path_ / kMarks / FileNameFor(process + topic), stays);
 }
 
 void LaunchFolder::Spoil() const {

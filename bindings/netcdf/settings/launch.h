@@ -88,6 +88,8 @@ class LaunchFolder {
   // `process` is a name that no other process has. A failure is a mark, which the next lighter
   // remark of its topic removes. One that cannot be written spoils the launch.
   [[nodiscard]] Status Tell(const std::string& process, const Remark& remark) const;
+  // Removes such a mark, with no remark. So any process may, for a name that they share.
+  void Unmark(const std::string& process, const std::string& topic) const;
   // Nothing takes that back.
   void Spoil() const;
   // It ends the launch first. So a process that leaves its mark and then asks HasEnded is either
