@@ -73,9 +73,17 @@ END""")
 
     network.split(LOST, set(range(NODES)) - set(LOST))
     cluster.await_status(lambda now: all(now["nodes"][node]["state"] == "dead" for node in LOST))
+
+    def has_unread_news() -> bool:
+        asked = ["ss", "-Htn", "state", "established", f"dport = :{CONTROL_PORT}"]
+        rows = run(*network.on(HOST), *asked, quiet=True).must().text.splitlines()
+        return any(int(row.split()[0]) > 0 for row in rows)
+
+    # Its timers may run first when it wakes, and it cannot know of the verdict before it has read.
+    writer.send_signal(signal.SIGCONT)
+    wait_until(lambda: not has_unread_news(), "the writer to read the verdict")
     before = dialled()
     assert before, "no fragment was meant for the rack"
-    writer.send_signal(signal.SIGCONT)
     assert writer.wait() == 0, "the put failed"
     again = dialled() - before
     expect(not again, f"the put opened {len(again)} more connections to nodes that were dead")
