@@ -78,7 +78,7 @@ if one of the two is runnable, or the keeper has left word. So it costs no packe
 **A wrong guess.** I thought that a client's first second, before it joins the voice, would not matter. 120 starved ranks still opened 204 and 222 control connections, and every call to the voters came from a client that was 0.9 to 1.4 s old.
 So a client now joins when it opens a writer, or if its first answer took 100 ms. They then opened 129, twice.
 
-A rank is spoken for in this way for 60 s at most, since another thread may get a dead one's number. After 10 s of bare renewals its steps can turn incomplete, as before.
+Nobody is spoken for [once its keeper is gone](bugs/neighbours_renew_a_client_that_is_gone.md). A rank is spoken for in this way for 60 s at most, since another thread may get a dead one's number. After 10 s of bare renewals its steps can turn incomplete, as before.
 
 ## A put that waits for a dead node
 

@@ -280,7 +280,8 @@ void Driver::Drive(Lock& lock, Duration limit) {
   turned_at_ = loop_->Now();
   periods_in_turn_ = 0;
   way_to_voters_ = session_->way_to_voters();
-  voice_ = session_->voice_for_keeper();
+  const HostVoice::ForKeeper voice = session_->voice_for_keeper();
+  if (std::exchange(voice_, voice) != voice) keeper_work_.notify_one();  // To name itself there.
   progress_.notify_all();
 }
 

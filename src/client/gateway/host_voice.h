@@ -25,6 +25,7 @@ class HostVoice {
   class ForKeeper {
    public:
     ForKeeper() = default;
+    bool operator==(const ForKeeper&) const = default;
 
     // Both name the calling thread to the neighbours.
     void NoteKeeper() const;

@@ -27,6 +27,8 @@ class Standstill {
   void NoteVouchedFor(Instant now);
 
  private:
+  [[nodiscard]] bool WantsACore(io::Neighbours& neighbours);
+
   std::atomic<io::Neighbours::Thread> loops_thread_;
   std::atomic<io::Neighbours::Thread> keeper_;
   std::atomic<Instant> word_at_;
