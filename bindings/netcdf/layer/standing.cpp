@@ -6,6 +6,7 @@
 #include "client/archive_calls.h"
 #include "core/streams/attempts.h"
 #include "core/streams/portable.h"
+#include "dataset/cluster_name.h"
 #include "dataset/records.h"
 
 namespace sluice::netcdf {
@@ -44,12 +45,19 @@ Result<Sight> Sight::Of(const Client& client, std::string cluster, const std::st
   if (!image) return Fail(image.error());
   return (image->record.empty() ? core::Stream() : core::OpenRecord(image->record))
       .map([&](core::Stream record) {
-        return Sight{std::move(cluster), *life, std::move(*image), std::move(record)};
+        Sight sight{std::move(cluster), *life, std::move(*image), std::move(record)};
+        // An import may have brought another's stream, so there the ancestors decide.
+        if (sight.image.origin_epoch || sight.image.earlier_origin) return sight;
+        for (const FoundingId founding : sight.image.given_up)
+          sight.earlier_names.push_back(dataset::ClusterName(client, founding));
+        return sight;
       });
 }
 
 bool Sight::IsOf(const Leg& leg) const {
-  return !cluster.empty() && leg.cluster == cluster && leg.life.value_or(life) == life;
+  const bool is_named =
+      leg.cluster == cluster || std::ranges::count(earlier_names, leg.cluster) > 0;
+  return !cluster.empty() && is_named && leg.life.value_or(life) == life;
 }
 
 const wire::StepImage* Sight::FindLive(Step step) const {

@@ -28,6 +28,8 @@ struct Sight {
   core::Life life = 0;
   wire::StreamImage image{};
   core::Stream record{};
+  // The cluster's names before its accepted losses, if the stream's record has outlasted one.
+  std::vector<std::string> earlier_names{};
 };
 
 // Who has written the stream of the notes' name in a cluster.
