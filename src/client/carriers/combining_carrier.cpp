@@ -128,6 +128,7 @@ class CombiningCarrier::Journey final : transfer::Combiner {
       is_at_stake_ = true;
       return job_.errand->NoteMoved(loop_.Now());
     }
+    if (news == Line::News::kStranded) std::ignore = ticket_->TakeOver();  // That returns them.
     std::array<Saved, 1> saved;
     if (news != Line::News::kAnswered ||
         !ticket_->ReadReply(std::as_writable_bytes(std::span(saved)))) {
@@ -164,6 +165,7 @@ class CombiningCarrier::Journey final : transfer::Combiner {
       if (label && load.Add(*std::move(label))) fares_.push_back(std::move(fare));
     }
     if (fares_.empty()) return {};
+    for (const auto& fare : std::span(fares_).subspan(1)) fare->LetRelax();
 
     io::Span("put/carry").End();
     all_.counts_.carrying = fares_.size();

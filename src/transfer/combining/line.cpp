@@ -4,7 +4,7 @@ namespace sluice::transfer {
 namespace {
 
 // Part of the shared memory's name. Change it with anything in Line::Memory, or in any request.
-constexpr int kLineVersion = 4;
+constexpr int kLineVersion = 5;
 constexpr std::size_t kSlots = 2048;
 // An owner that waits shows life this often. Nobody takes its request once it has not for so long,
 // and anybody may take its slot.
@@ -12,6 +12,8 @@ constexpr Duration kTicketRenewal = 250ms;
 constexpr Duration kTicketLapse = 1s;
 // An owner that is carried looks this often, and so finds a renewal unless its carrier is late.
 constexpr Duration kFareCheck = 2 * kFareRenewal;
+// It need not, if another of its load does so for it.
+constexpr Duration kRelaxedFareCheck = 5 * kFareRenewal;
 // So that one request cannot push many others out.
 constexpr std::size_t kLeastRequestsInRing = 64;
 
@@ -35,6 +37,7 @@ struct alignas(kCacheLineBytes) Line::Slot {
   std::atomic<std::uint64_t> place;
   std::atomic<std::uint64_t> weight;
   std::atomic<std::uint32_t> lane;
+  std::atomic<std::uint32_t> may_relax;
   std::atomic<std::uint64_t> load;              // Names all that its carrier took with it.
   std::atomic<std::uint64_t> beat;              // Its carrier's,
   std::atomic<io::Neighbours::Thread> carrier;  // and the thread that made it.
@@ -76,6 +79,7 @@ std::unique_ptr<Line::Ticket> Line::Offer(Terms terms, const std::function<Bytes
     slot.request.Store(requests_.Write(id + kWaiting, request));
     slot.bell = neighbours_->own_bell();
     slot.carrier = 0;
+    slot.may_relax = 0;
     slot.kind = terms.kind;
     slot.place = terms.place;
     slot.weight = terms.weight;
@@ -202,7 +206,11 @@ void Line::Ticket::Look() {
 
   const Listener listener = listener_;
   if (state == id_ + kTaken && !CarrierIsSilent(now)) {
-    LookIn(kFareCheck);
+    if (slot_.may_relax != 0 && !std::exchange(relaxes_, true)) {
+      vigil_ = io::Vigil(kRelaxedFareCheck);
+      vigil_.Heard(now);
+    }
+    LookIn(relaxes_ ? kRelaxedFareCheck : kFareCheck);
     return listener(News::kCarried);
   }
   unlink();
@@ -228,6 +236,10 @@ bool Line::Fare::Renew() {
   slot_.carrier = line_.neighbours_->own_thread();
   ++slot_.beat;
   return true;
+}
+
+void Line::Fare::LetRelax() {
+  if (Renew()) slot_.may_relax = 1;
 }
 
 void Line::Fare::Answer(ByteView reply) {

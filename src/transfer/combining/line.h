@@ -79,6 +79,7 @@ class Line {
     std::uint64_t seen_state_;
     std::uint64_t seen_beat_ = 0;
     io::Vigil vigil_;
+    bool relaxes_ = false;
     bool waits_ = true;        // Once that has ended, no state of the slot brings it back.
     std::uint64_t looks_ = 0;  // Only the last one that was planned takes place.
     io::Lifetime lifetime_;
@@ -97,6 +98,8 @@ class Line {
     [[nodiscard]] std::optional<Bytes> ReadRequest() const;
     // False once its owner has gone on, or another carries it.
     bool Renew();
+    // Its owner may look seldom, since another's will take it over if this carrier falls silent.
+    void LetRelax();
     void Answer(ByteView reply);
 
    private:

@@ -20,7 +20,8 @@ constexpr Duration kSeatLapse = 2s;
 // A claim whose thread only waits for a core counts for this long. If those behind it passed, all
 // of a busy host's ranks would work at once, and each would be later still.
 constexpr Duration kLongestWaitForCore = 1s;
-// Their loads are enough to fill a link of 25 Gbit/s.
+// Their loads are enough to fill a link of 25 Gbit/s. Those that do not lead go only while half as
+// many work, since they lack the connections, and early in a step find nobody to take along.
 constexpr std::uint64_t kMostGatherers = 4;
 // A newcomer leaves up to so many free seats to those who have waited.
 constexpr std::size_t kMostKeptSeats = kSeats / 8;
@@ -374,8 +375,9 @@ void Board::Allot(Traffic traffic) {
                          other.stream <= size.stream + kStreamClassesAbove;
       if (waits) ahead += claimed;
     }
-    if (entry.gathers && gatherers >= kMostGatherers) {
-      ahead = std::max(ahead, budget + (gatherers - kMostGatherers) * entry.claimed);
+    const std::uint64_t most = entry.leads || entry.first ? kMostGatherers : kMostGatherers / 2;
+    if (entry.gathers && gatherers >= most) {
+      ahead = std::max(ahead, budget + (gatherers - most) * entry.claimed);
     }
     const std::uint64_t allowance = budget - std::min(budget, ahead);
     if (entry.is_late && (allowance == 0 || entry.claimed == 0 || !WaitsForCore(traffic, entry)))
