@@ -30,8 +30,9 @@ constexpr Timeout kLeastTimeLeft = 5s;
 
 // After a put that has taken that long, so many more expect to.
 constexpr int kPutsToExpectWait = 3;
-// One whose bytes may have gone in vain keeps apart for so many.
-constexpr int kPutsToGoAlone = 4;
+// One whose bytes go in vain again and again keeps apart, for up to so many. Once shows nothing: it
+// happens to a whole host in its first step, and most to a slow one, which needs company most.
+constexpr int kMostPutsToGoAlone = 15;
 
 // A rank that has carried has the connections for that, so it goes first, and is taken last.
 constexpr std::uint32_t kRidersLane = 0;
@@ -71,7 +72,9 @@ class CombiningCarrier::Journey final : transfer::Combiner {
     all_.is_under_way_ = false;
     all_.counts_.carrying = 0;
     if (HasTakenLong()) all_.puts_to_expect_wait_ = kPutsToExpectWait;
-    if (is_at_stake_) all_.puts_to_go_alone_ = kPutsToGoAlone;
+    if (!is_at_stake_) return;
+    all_.puts_to_go_alone_ = all_.next_puts_to_go_alone_;
+    all_.next_puts_to_go_alone_ = std::min(2 * all_.puts_to_go_alone_ + 1, kMostPutsToGoAlone);
   }
 
   io::Signal<Ending>& Start() {
@@ -241,6 +244,7 @@ class CombiningCarrier::Journey final : transfer::Combiner {
 
   void EndSaved() {
     is_at_stake_ = false;
+    all_.next_puts_to_go_alone_ = 0;
     End({Ending::kDone});
   }
 

@@ -55,6 +55,7 @@ class CombiningCarrier final : public Carrier {
   int puts_to_expect_wait_ = 0;
   bool has_carried_ = false;
   int puts_to_go_alone_ = 0;
+  int next_puts_to_go_alone_ = 0;
 };
 
 }  // namespace sluice::client

@@ -180,6 +180,11 @@ TEST(CombinedPuts, StoreNothingThatHasChangedInTheHold) {
   EXPECT_GT(spoilt, 0U);
   EXPECT_EQ(model.Rides(), before);
   model.ReadAndRelease(2);
+
+  // One bad step keeps nobody out of the next.
+  model.PutAll(3);
+  EXPECT_GT(model.Rides() - before, kRanks / 2);
+  model.ReadAndRelease(3);
 }
 
 TEST(CombinedPuts, ACarrierThatStopsOrDiesDelaysTheOthersOnceAndSpoilsNothing) {
