@@ -34,6 +34,7 @@ Each base below passes `git apply --check`. That does not show that the result b
 | [flow/passing-reads-and-lanes-switches.patch](flow/passing-reads-and-lanes-switches.patch) | `24ebfed` | [cost-of-0.6.0](../cost-of-0.6.0.md#traced-for-070), [lanes](../lanes.md#fast-hosts-again) |
 | [flow/later-pings.patch](flow/later-pings.patch) | `c988e37` | [lanes](../lanes.md) |
 | [hosts/combined-puts.patch](hosts/combined-puts.patch) | `d4da535` | [combined-puts](../combined-puts.md) |
+| [hosts/eager-combining.patch](hosts/eager-combining.patch) | `5e80d83b` | [combined-puts](../combined-puts.md) |
 | [hosts/waits-before-offering.patch](hosts/waits-before-offering.patch) | `d4da535`, after the patch above | [combined-puts](../combined-puts.md) |
 | [index-lists/no-shuffle.patch](index-lists/no-shuffle.patch) | `945c367` | [index-lists](../index-lists.md) |
 | [latency/gaps.patch](latency/gaps.patch) | `5a41afc` | [scale](../scale.md) |
