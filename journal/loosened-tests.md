@@ -66,3 +66,10 @@ A model that had written none of these read them again.
 | The history's checker passes the skip of a deserted step | As strict. It excuses only the one step that was open when a lone reader subscribed again, and a later `next` of that step ends the excuse. Its own test refuses the skip for several ranks, and after a release |
 | `test_drawn_legs` draws no "close and fail" after a short record, and follows no advice about half a record that a failing program closed | Narrower, in a test that is new in this release. No check of values or of survival has changed. The first leaves out a case in which the program's record is saved by design, so no drawn leg covers it. The second concerns only advice: that leg's steps and rows are still compared |
 | `test_late_comers` expects one masked row where it expected two rows for a period | As strict. It still compares every count and mean exactly, and now also the row that is set aside |
+| `test_reordered_repeat_freezes_every_node` bounds a control thread's CPU, where it bounded another stream's wall time | Stricter for this bug, and narrower otherwise. The 1.5 s now covers all the repeats together, each must succeed, and an unfinished step is a second case. But no other stream runs, and only node 2 is measured, so a hold that costs that thread no CPU would pass. The new form failed on a half-done fix, and was not run against 0.6.0 |
+| `test_returning_node_takes_snapshot_before_freeing` lost its mark | Stricter, since it must now pass. Its body is unchanged |
+| `Batches.TheySucceedThoughTheirStepIsForgottenBeforeTheAnswerComes` also stops its sweep once a node has the step complete | As strict. Every assertion stays, and the loop still ends only after a step was forgotten before its answer came |
+| The checker of restarts allows an attempt that leaps | Looser than the new rule needs. A step that was put after a rewind may have any attempt from 10,000 up, if any disaster came before it was read. That disaster need not have touched the ledger, nor have come before the rewind. The number is not compared with the one that the rewind gave, and no leap is demanded. Histories with no disaster, and the checks of bytes and of words of loss, are as strict as before. To close the gap, record each rewind's answer, and demand that number |
+| `test_no_other_process_finds_a_shorter_file` was replaced | The replacement is stricter. But the refusal in `CheckNothingIsWithheld` can still be reached, and no test has its message now |
+| `test_join_calls_unused_numbers_lost` was changed | It has the same expectation. If the disks know all, it now passes without using `spared_before` |
+| `test_reconnected_program_waits_for_itself` was split | As strict. It was read, and not run |

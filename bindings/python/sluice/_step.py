@@ -41,7 +41,7 @@ class Step(Mapping[str, Variable]):
     stream: str
     number: int
     attempt: int
-    """How many times the stream had been rewound when the step was put."""
+    """The stream's attempt when the step was put. Each rewind raises it, not always by one."""
     delivery: int
     """1, and one more for each worker of the group that may have had the step before."""
     skipped: list[range]

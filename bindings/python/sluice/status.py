@@ -136,7 +136,7 @@ class SubscriptionStatus:
 
 @dataclass(frozen=True)
 class StreamStatus:
-    """One stream. Its `attempt` is how many times it has been rewound.
+    """One stream. Its `attempt` begins at 0 and rises with each rewind, not always by one.
 
     After a salvage, `lost_from` is the first step in doubt, and `resumed_at` the lowest to which
     the stream has been rewound since.
