@@ -169,7 +169,11 @@ void NoteRevealedLoss(Stream& stream, Epoch epoch) {
   if (!stream.loss) {
     NoteUnknownGroups(stream);
     // Newcomers may have begun it anew. That counts as a rewind to where they began.
-    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.Lowest()});
+    std::optional<Step> began = stream.Lowest();
+    if (!began && !stream.origin && stream.epochs.attempt > stream.epochs.attempt_at_era) {
+      began = stream.epochs.rewinds.back().first;
+    }
+    NoteLoss(stream, {.last_epoch = epoch, .resumed_at = began});
   } else if (epoch > stream.loss->last_epoch) {
     // A lost entry rewound the stream, and nothing says how far.
     NoteLoss(stream, {.last_epoch = epoch, .resumed_at = stream.loss->resumed_at});
