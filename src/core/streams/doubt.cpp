@@ -79,7 +79,8 @@ std::map<std::string, Step> FirstLostToEach(const State& state, const Stream& st
   const std::vector<Step> dropped = StepsToDrop(state, stream);
   const std::optional<Loss>& earlier = stream.loss;
   for (const std::string& group : std::views::keys(stream.news.groups)) {
-    Step own = stream.closed() ? kMaxStep + 1 : stream.End();
+    // Only a stream at rest waits for the disks when it is opened again.
+    Step own = stream.closed() && AtRest(stream) ? kMaxStep + 1 : stream.End();
     if (earlier && !earlier->resumed_at) {
       own = earlier->FirstFor(group);  // Nothing can have been put since.
     } else if (earlier && earlier->Concerns(group) && !AllKnowOfLoss(stream, *earlier)) {
