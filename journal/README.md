@@ -74,6 +74,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Puts that only wait](waiting-puts.md) | One asks for all of its client's |
 | [Groups that the model does not name](subscriptions.md) | A stream keeps its subscriptions, and a monitor skips steps without stalling it |
 | [Workers](workers.md) | A worker's pin is its claim on a step, and a reader can wait for many streams |
+| [The names of workers](names-of-workers.md) | How a worker is known again after a restart, and who is told of a rewind |
 | [Limits for workers](workers-limits.md) | A step that takes too long, or is delivered too often, is set aside and kept |
 | [Observers and shared values](observers-and-attributes.md) | An observer pins nothing. Small shared arrays ride in the commit |
 | [What a stream keeps when it goes dormant, or is forgotten](what-a-stream-keeps.md) | Which ranks have closed or been lost. A handle names the life of the stream that it used |
@@ -100,7 +101,10 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Combined gets](combined-gets.md) | One of a host's ranks carries the thin gets of those that queue |
 | [Lanes](lanes.md) | On many nodes, a carrier takes a few nodes' shares of many gets |
 | [Turns and corks](turns-and-corks.md) | Small replies share a turn and their packets |
-| [Combined puts](combined-puts.md) | They gain on slow links and lose on busy cores, so puts go alone |
+| [Combined puts](combined-puts.md) | A queued small put is carried by a neighbour, which halves a host's packets |
+| [Starved hosts](starved-hosts.md) | A thread that waits for a core is not silent: carriers, leases, and puts around dead nodes |
+| [What a rank says to its gateway](control-packets.md) | One ping for a host, and one report of slow nodes |
+| [One request for room](one-request-for-room.md) | One rank of a crowded host asks for a step's room |
 | [One voice for a host](one-voice.md) | Idle ranks renew their leases with one ping, and idle links are seldom probed |
 | [Thousands of ranks at one board](crowds-at-the-board.md) | They are called to their seats, and a host with no link has no budget |
 | [Puts go first](puts-first.md) | Large reads wait in the node, each way has its own delay, and repair waits for a burst |
@@ -144,6 +148,8 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Packets](packets.md) | Small reads for one node leave together |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Tidewater's first stall is a third as long, its later ones are 5% longer, and `lockstep` is 5% slower |
+| [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) | Nothing measurable for large steps, and perhaps 5% for tiny ones |
+| [What a rank costs its host](what-a-rank-costs.md) | Fewer page faults and timers take a tenth from a put. Wake-ups are what is left |
 | [Where Tidewater's time goes](tidewater-profile.md) | No part is large enough to reach 80% of the bare cycle |
 | [A model with no idle core](busy-model.md) | Sending in the background costs it about 8% of its wall time |
 | [What earlier releases added and mended](earlier-releases.md) | The part of their changelogs that needs nothing of users |
@@ -158,6 +164,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Moving fragments that are on flash](moving-on-flash.md) | The old copy stays until the new one is synced, and the move is on disk |
 | [Recording that a step is on flash](durability.md) | Each node's sync is recorded, since sums of bytes misled |
 | [Finding rot](scrubbing.md) | A gentle scrubber, which runs flat out after any sign of loss |
+| [Load is not death](load-is-not-death.md) | Peers go before clients, and a late node is excused |
 | [Work at the limits](work-at-the-limits.md) | An index of owed steps, paced deals of room, and a test that counts instructions |
 
 ## Faults
@@ -262,6 +269,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [A newcomer's trial](newcomer-trial.md) | Three tasks from the manual alone, and what was mended |
 | [Runs at full size](full-size.md) | The 2 TB step, and a mesh of 20,480 producers, between machines |
 | [Where the time goes](where-the-time-goes.md) | At full size the hosts are busy with packets, and the tail is a slow host's idle traffic |
+| [The stall at full size](stall-at-full-size.md) | A typical host is at the limit, and the stall is a few slow machines' |
 | [The soak of 0.4.0](final-soak.md) | 100,000 seeds lost no step. Three stalled, and one gave a wrong error |
 | [A soak after the rules for room](soak-after-the-rules-for-room.md) | Twelve failures in 30,000 seeds |
 | [A rack, and a busy model, between machines](between-machines-0.6.0.md) | Nothing is lost with a rack, but the stall and the model's cost miss their goals |
