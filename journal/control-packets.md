@@ -81,6 +81,22 @@ So commits that took no time would shorten the stall by 1 to 4%. Only the first 
 Two ideas would shorten the typical commit, and neither is built. A node has two batches under way, which tend to return together, so a commit may wait half a round for its place: further batches could go a quarter of a round apart.
 And the gap between entries goes by the number of nodes alone. Two machines of 16 nodes were about 80% busy with 20,000 to 28,000 packets a second and next to no payload, so the gap could grow with the round's length.
 
+## On a quiet machine
+
+These are three alternate runs on 32 cores, of the commit before this work and of that commit with this work alone.
+
+| | Before | After |
+|---|---|---|
+| `tiny`, steps a second | 180, 193, 183 | 191, 182, 174 |
+| `lockstep` | 77.7, 72.7, 72.5 | 78.1, 73.1, 73.7 |
+| `many` | 27.1, 25.3, 23.6 | 26.1, 25.4, 24.1 |
+| 32 + 8 ranks on two emulated hosts, with puts of 32 KiB in lockstep | 148, 141, 140 | 137, 136, 138 |
+| Its packets a step | 515 | 463 |
+| `bench/hosts.sh`, stall in ms | 300, 293, 291 | 297, 297, 295 |
+| Its packets a step | 94,900 | 88,400 |
+
+So where cores and packets are plentiful it gains no time. **Small steps in lockstep between hosts lose 3%,** presumably because ranks wait for a neighbour's bell, and no longer ask side by side.
+
 ## What is left
 
 - **Commits are 320 packets, and could be 30.** One rank would have to carry its neighbours' commits and bring their answers back. That is what combined puts do with a batch, so I built no second way.
