@@ -7,6 +7,7 @@
 #include "core/rules/put_rules.h"
 #include "core/steps/overlaps.h"
 #include "core/steps/series.h"
+#include "core/streams/roster.h"
 #include "protocol/declaration.h"
 
 namespace sluice::core {
@@ -50,11 +51,21 @@ bool LacksLayout(const StreamContext& context, const CommitBatch& batch) {
          });
 }
 
+// And with those of a rank that has been taken over, where the other puts would keep the stripes.
+bool HasFencedAmongOthers(const StreamContext& context, const CommitBatch& batch) {
+  const auto owns = [&](const Member& member) {
+    return CheckOwner(context.name, context.stream, member.participant, member.author.tenure)
+        .has_value();
+  };
+  return std::ranges::any_of(batch.members, owns) && !std::ranges::all_of(batch.members, owns);
+}
+
 class BatchJudge {
  public:
   BatchJudge(StreamContext& context, CommitBatch& batch)
       : context_(context),
-        sifts_(HasTakenPut(context, batch) || LacksLayout(context, batch)),
+        sifts_(HasTakenPut(context, batch) || LacksLayout(context, batch) ||
+               HasFencedAmongOthers(context, batch)),
         commit_{.step = batch.step,
                 .generation = batch.generation,
                 .placement = std::move(batch.placement),

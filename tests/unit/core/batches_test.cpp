@@ -6,6 +6,7 @@
 #include "core/steps/lifecycle.h"
 #include "core/steps/lists.h"
 #include "core/steps/plans.h"
+#include "core/streams/roster.h"
 #include "geometry/box.h"
 #include "node/gateway/lookups.h"
 #include "protocol/listing.h"
@@ -229,11 +230,16 @@ class Twins {
     return taken;
   }
 
-  // Each rank stops at its first put that is not accepted. If any put's place is taken, those that
-  // would add bytes are left out, and no seal or empty put passes them.
+  // Each rank stops at its first put that is not accepted. If any put's place is taken, or only
+  // some are fenced, those that would add bytes are left out, and no seal or empty put passes them.
   std::vector<std::string_view> PutInTurn(Step step, std::span<const Call> calls) {
     const std::vector<bool> taken = FindTaken(step, calls);
-    const bool sifts = std::ranges::count(taken, true) > 0;
+    const auto fenced = std::ranges::count_if(calls, [&](const Call& call) {
+      return !core::CheckOwner(kStream, alone_.rig.StreamOf(kStream), call.rank,
+                               call.author.tenure);
+    });
+    const bool sifts =
+        std::ranges::count(taken, true) > 0 || (fenced > 0 && fenced < std::ssize(calls));
     std::vector<std::string_view> verdicts;
     std::set<Rank> failed;
     std::set<Rank> left;
