@@ -150,7 +150,7 @@ The equal cut shows the same: where the cores are the limit, it costs `mesh-host
 
 | Other design | Why not. None was built |
 |---|---|
-| Stripes that several processes of a host share | The one way to save both. [It was built](combined-puts.md), and adds a tenth to a fifth where cores are the limit |
+| Stripes that several processes of a host share | The one way to save both. [It was built](combined-puts.md) later, for small puts that queue |
 | Two parities only for puts of 1 MiB or more | One small put, such as a step's time, would leave the whole step exposed, and `status` could promise nothing |
 | Nodes add the second parity after the acknowledgement | It would save a backlog at no cost to the model's link, but not the newest puts. 4+2 still takes 20% more memory, and each stripe is read once more |
 | Small puts mirrored to two nodes, of which one forwards | A third hop in each small put, where the extra copy costs 4 to 7% |
