@@ -451,7 +451,8 @@ void GatewayLink::Watch(Duration period) {
   if (scouts_.Answered().value_or(address_) != address_) return MoveOn("does not answer");
   // Other calls need most voters, so that trying nodes in turn soon finds one.
   const bool any_will_do = !std::ranges::all_of(std::views::values(asked_), &Asked::needs_leader);
-  const bool turns_are_slow = silences_ >= kSilencesBeforeScouting || (hurried_ && !ever_answered_);
+  const bool turns_are_slow = silences_ >= kSilencesBeforeScouting ||
+                              patience_ == kMostGatewayPatience || (hurried_ && !ever_answered_);
   if (any_will_do && turns_are_slow && !scouts_.Answered() && now - scouted_at_ >= kFirstPatience) {
     scouts_.SendOut(loop_, cluster_);
     scouted_at_ = now;
