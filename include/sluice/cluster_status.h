@@ -152,7 +152,7 @@ struct StreamStatus {
   std::vector<MissingRank> lost_producers;
   std::uint64_t freed_steps = 0;  // released or discarded
   std::uint32_t lost_count = 0;
-  std::uint32_t attempt = 0;  // How many times it has been rewound.
+  std::uint32_t attempt = 0;  // It grows with each rewind.
   // After a salvage: the first step in doubt. From there on, those that are not listed may be lost,
   std::optional<Step> lost_from{};
   // up to this one, to which the stream has been rewound since.

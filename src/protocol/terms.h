@@ -28,7 +28,7 @@
 
 namespace sluice::core {
 
-// How many times a stream has been rewound.
+// The number of a stream's present run, which grows with each rewind.
 using Attempt = std::uint32_t;
 // The ledger's era, plus a stream's attempt.
 using Epoch = std::uint64_t;
