@@ -44,9 +44,7 @@ struct Rewind {
   // The lowest of the steps that a restore discards, or finds lost, and cannot bring back.
   static constexpr std::size_t kMostUnrestored = 256;
   std::set<Step> unrestored{};
-  // Its caller does not reckon on the next number: see streams/attempts.h. That would fence old
-  // scripts after an accepted loss. No client sets it, since a reader would be told of each number
-  // that is passed over. Turn it on once readers skip those: see journal/attempts-leap.md.
+  // Its caller does not reckon on the next number: see streams/attempts.h.
   bool may_leap = false;
 };
 // Leaves a note for the other processes of the attempt's program. The first stands, until a rewind.
