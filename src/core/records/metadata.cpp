@@ -252,7 +252,7 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   if (!stream.steps.live.empty()) bytes += stream.news.groups.size() * kOwedSteps;
   if (stream.loss)
     bytes += (stream.loss->dropped.notes() + stream.loss->kept.notes()) * kNote +
-             (stream.loss->earlier_for.size() + stream.loss->later_for.size()) * kNamedNote;
+             stream.loss->earlier_for.size() * kNamedNote;
   bytes += stream.early_pins.waiting.size() * 2 * kNamedNote;
   bytes += Cost(Block(stream.mark.size()), stream.mark.size());
   if (const Bytes& note = stream.lasting_note; !note.empty())
@@ -295,6 +295,9 @@ std::uint64_t MetadataOf(const Stream& stream, const std::string& name) {
   }
   if (stream.origin) bytes += (1 + stream.origin->steps.notes()) * kNote;
   if (stream.loss) {
+    for (const std::string& named : std::views::keys(stream.loss->later_for)) {
+      bytes += Cost(96, 10) + NameCost(named);
+    }
     for (const auto& [named, told] : stream.loss->told) {
       bytes += kNote + NameCost(named) + RanksCost(told.members.size());
     }
