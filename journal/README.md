@@ -148,7 +148,7 @@ that measured things are in [trials](trials). [Bugs](bugs) has a file for each r
 | [Packets](packets.md) | Small reads for one node leave together |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.0.md) | Tidewater is 15% slower, and its first step stalls 3.5 times as long. `bulk` and `tiny` are within the noise |
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | Tidewater's first stall is a third as long, its later ones are 5% longer, and `lockstep` is 5% slower |
-| [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) | Nothing measurable for large steps, and perhaps 5% for tiny ones |
+| [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) | `bulk` loses 5% and `many` 3%. Five other workloads lose 1% at most |
 | [What a rank costs its host](what-a-rank-costs.md) | Fewer page faults and timers take a tenth from a put. Wake-ups are what is left |
 | [Where Tidewater's time goes](tidewater-profile.md) | No part is large enough to reach 80% of the bare cycle |
 | [A model with no idle core](busy-model.md) | Sending in the background costs it about 8% of its wall time |
