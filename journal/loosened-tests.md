@@ -73,3 +73,6 @@ A model that had written none of these read them again.
 | `test_no_other_process_finds_a_shorter_file` was replaced | The replacement is stricter. But the refusal in `CheckNothingIsWithheld` can still be reached, and no test has its message now |
 | `test_join_calls_unused_numbers_lost` was changed | It has the same expectation. If the disks know all, it now passes without using `spared_before` |
 | `test_reconnected_program_waits_for_itself` was split | As strict. It was read, and not run |
+
+A second reader judged three more changes. `put_asks_a_dead_node_again` is slightly looser, since it excuses connections made before the verdict is read, but still fails on release 0.6.0.
+`FixedPartsTest` drops only a second reboot that no promise covers. The model of batches is still exact, but calls the product's `CheckOwner`, so it does not judge fencing by itself.
